@@ -35,6 +35,9 @@ pub struct Config {
     pub(crate) former_exports: Vec<PathBuf>,
     /// The code of a list of old keys that the import cannot find, which are to count as new.
     pub(crate) give_up_keys: Option<String>,
+    /// The ids of callers that have left for good, and whose keys no present caller repeats.
+    #[serde(default)]
+    pub(crate) retired_callers: BTreeSet<String>,
     /// Settings of release 486dc0ef, which mean nothing now.
     #[serde(default, rename = "no_store_in")]
     _no_store_in: IgnoredAny,

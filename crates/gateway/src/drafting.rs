@@ -2,19 +2,18 @@
 
 use epochal_client::seal;
 use epochal_protocol::{
-    AccountId, Currency, Details, HoldId, Operation, PaymentId, Reference, Refusal, Sender, Time, Transfer,
-    UNTIL_DEADLINE, codec,
+    AccountId, Currency, Details, HoldId, Operation, PaymentId, Reference, RequestId, Sequence, Time,
+    Transfer, UNTIL_DEADLINE, codec,
 };
 
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::stream::Stream;
-use crate::ledger::{Ledger, TIMEOUT, long_bic};
-use crate::order::{Action, Kind, Money, Order, Payee, State};
-use crate::outbox::Outbox;
-use crate::signed::{Draft, Terms};
-use crate::store::keys::Key;
-use crate::tag::{Purpose, SHARED, Trailer, default_reference};
+use crate::ledger::{Ledger, long_bic};
+use crate::order::{Action, Kind, Money, Order, Payee};
+use crate::signed::{Draft, Novelty, Terms};
+use crate::signer::unsigned;
+use crate::tag::{Purpose, SHARED, Tag, Tags, Trailer, default_reference, place_of};
 
 /// The most of a hold's time that is kept for it to reach the log, on a network that cannot end holds at a given time.
 const MAX_PLACING_SECONDS: u64 = 30;
@@ -32,12 +31,10 @@ pub fn fingerprint(order: &Order) -> [u8; 32] {
 pub struct Drafter<'a> {
     pub ledger: &'a Ledger,
     pub stream: &'a Stream,
-    pub outbox: &'a Outbox,
-    pub sender: Sender,
+    pub tags: Tags,
     pub caller: &'a Caller,
     pub key: &'a str,
-    /// Where the order with that key is stored.
-    pub place: &'a Key,
+    pub tag: Tag,
 }
 
 impl Drafter<'_> {
@@ -80,7 +77,7 @@ impl Drafter<'_> {
                 let network = self.ledger.client().network().id();
                 let sealed = || {
                     self.ledger.consult(|directory| {
-                        seal(network, self.sender, bare.clone(), reason.clone(), text, directory, banks)
+                        seal(network, self.tags.sender, bare.clone(), reason.clone(), text, directory, banks)
                             .map_err(|error| error.to_string())
                     })
                 };
@@ -96,22 +93,28 @@ impl Drafter<'_> {
         };
         let terms = Some(Terms { fingerprint: fingerprint(order), kind, transfer, currency });
         let trailer = Some(self.trailer(Purpose::order(order.deadline_of(&operation))));
-        let draft = Draft { terms, operation, trailer, is_new: order.is_new };
-        if let Action::Return { payment, .. } = order.action
-            && Box::pin(self.outbox.find_for(self.place, Some(draft.clone()))).await?.is_none()
-        {
-            Box::pin(self.prove(payment)).await?;
+        if !matches!(operation, Operation::Transfers { .. }) {
+            unsigned(RequestId { sender: self.tags.sender, sequence: Sequence(0) }, &operation, trailer)?;
         }
-        Ok(draft)
+        // ISO 20022 rejects a payment or a return for one caller alone by ending that caller's own key of the same name.
+        let shared = self.key.strip_prefix(SHARED).filter(|_| matches!(kind, Kind::Hold | Kind::Return));
+        Ok(Draft {
+            terms,
+            operation,
+            trailer,
+            novelty: if order.is_new { Novelty::Claimed } else { Novelty::Unclaimed },
+            unless: shared.map(|key| place_of(self.caller.id(), key.as_bytes())),
+            proves: if let Action::Return { payment, .. } = order.action { Some(payment) } else { None },
+        })
     }
 
     /// Under a shared key, a deadline that means none shows which caller gave the order.
     fn trailer(&self, purpose: Purpose) -> Trailer {
-        let tags = self.outbox.tags();
-        let own = tags.at(self.place).expect("an order has a tag").trailer(purpose);
         match self.key.strip_prefix(SHARED) {
-            Some(key) => Trailer { tag: own.tag, ..tags.of(self.caller.id(), key).trailer(purpose) },
-            None => own,
+            Some(key) => {
+                Trailer { tag: self.tag.whole, ..self.tags.of(self.caller.id(), key).trailer(purpose) }
+            }
+            None => self.tag.trailer(purpose),
         }
     }
 
@@ -134,7 +137,7 @@ impl Drafter<'_> {
                 account => account?,
             },
         };
-        let derived = || default_reference(self.sender, self.caller.id(), self.key);
+        let derived = || default_reference(self.tags.sender, self.caller.id(), self.key);
         Ok((Transfer { from, to, amount, reference: reference.unwrap_or_else(derived) }, currency))
     }
 
@@ -176,22 +179,6 @@ impl Drafter<'_> {
             self.find_incoming(format!("a payment {id}"), || self.ledger.payment(id)).await?;
         let amount = money.map_or(Ok(paid.amount), |money| minor_units(money, currency))?;
         Ok((Transfer { from: paid.to, to: paid.from, amount, ..paid }, currency))
-    }
-
-    /// Proves a payment to the ledger, which moves no money. The log may outgrow the first proof, but not the second.
-    async fn prove(&self, id: PaymentId) -> Result<(), Error> {
-        for _ in 0..2 {
-            let operation = self.ledger.client().payment_proof(id, TIMEOUT).await?;
-            match self.outbox.run_errand(Draft::plain(operation, None)).await?.state {
-                State::Done(_) => return Ok(()),
-                State::Refused(_, why) if why != Refusal::NotProved => {
-                    tracing::warn!(%id, %why, "the ledger has refused the proof of a payment, and so will refuse its return");
-                    return Ok(());
-                }
-                _ => {}
-            }
-        }
-        Err(Error::Unavailable(format!("the ledger has not taken the proof of {id}")))
     }
 }
 

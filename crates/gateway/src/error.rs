@@ -26,9 +26,16 @@ pub enum Error {
     /// The key was [ended](crate::Gateway::end) with this code.
     #[error("the idempotency key was ended for good, with code {0}; this order was not sent")]
     Ended(u8),
-    /// The ledger, the store or the signing key did not answer. An order may have been stored, and would then be carried out.
+    /// The ledger, the store or the signing key did not answer. An order may have been sent, and may yet be carried out.
     #[error("no answer yet, so repeat the same call, with the same idempotency key if it has one ({0})")]
     Unavailable(String),
+}
+
+impl Error {
+    /// Its words, without the advice to repeat the call.
+    pub(crate) fn into_reason(self) -> String {
+        if let Self::Unavailable(why) = self { why } else { self.to_string() }
+    }
 }
 
 /// A call to the ledger that fails says nothing of the order or the message for which it was made, whatever the cause.

@@ -12,7 +12,6 @@ use epochal_protocol::{
     Account, AccountId, AccountStatement, ClientId, EncryptionKey, Hash, Mark, MemberId, NetworkId, Position,
     Receipt, Reference, Request, Sender, Time,
 };
-use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -31,11 +30,15 @@ use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
 use crate::metrics::Metrics;
 use crate::order::Status;
 use crate::outbox::Outbox;
+use crate::past::Mark as PastMark;
+use crate::signer::Signer;
 use crate::store::probe::Probe;
 use crate::store::records::Records;
 use crate::store::transactions::Store;
 pub(crate) use crate::tag::SHARED;
 
+/// How long an order's caller is still kept waiting once the gateway is stopping.
+const LAST_WAIT: Duration = Duration::from_secs(2);
 const SEARCH_PAGE: usize = 1000;
 
 /// In whose name a gateway acts.
@@ -100,15 +103,16 @@ impl Gateway {
         let network = client.network().id();
         let store = Store::open(&config.store, network, id).await?;
         let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone())));
-        let outbox =
-            Outbox::start(store.clone(), client, (sender, key), &callers.all, metrics.clone(), tasks).await?;
+        let signer = Signer::new(network, sender, key);
+        let outbox = Outbox::start(store.clone(), client, signer, metrics.clone(), tasks).await?;
         let stream = Arc::new(Stream::new(store.clone(), ledger.clone()));
         let whole_bank = Caller::whole_bank(&callers.all, id);
         let (records, writer) = Records::new(store.clone());
         tasks.spawn(writer);
+        let client = ledger.client().clone();
         let importer =
-            Importer::open(config, id, (&store, &records), outbox.clone(), ledger.client().clone()).await?;
-        tasks.spawn(importer.run().then(|()| std::future::pending()));
+            Importer::open(config, &callers.all, (&store, &records), outbox.clone(), client).await?;
+        tasks.spawn(importer.run());
         if config.waived_through.is_some() {
             tracing::warn!(
                 "`waived_through` does nothing, since waivers are now proved; remove it from the config"
@@ -211,6 +215,11 @@ impl Gateway {
 
     pub(crate) fn stop(&self) {
         self.0.is_stopping.send_replace(true);
+        let outbox = self.outbox().clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(LAST_WAIT).await;
+            outbox.hurry();
+        });
     }
 
     /// Returns once the gateway has been told to stop.
@@ -300,7 +309,7 @@ impl Gateway {
     /// Whether some of the client's orders may be of an earlier network.
     pub(crate) fn has_former_network(&self) -> bool {
         let (outbox, has_predecessor) = (self.outbox(), self.network().predecessor().is_some());
-        has_predecessor || outbox.gate.past().is_some_and(|past| past.is_partly_elsewhere(outbox.tags()))
+        has_predecessor || outbox.gate.past().is_some_and(|past| past.has(&PastMark::FormerStores))
     }
 
     /// The cursor up to which the store has all the caller's events.

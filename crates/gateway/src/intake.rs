@@ -3,22 +3,19 @@
 use std::time::Duration;
 
 use epochal_protocol::{Operation, Refusal};
-use tokio::time::sleep;
+use tokio::time::Instant;
 
 use crate::caller::Caller;
 use crate::drafting::{Drafter, fingerprint};
 use crate::error::Error;
 use crate::gateway::{Gateway, SHARED};
-use crate::ledger::TIMEOUT;
 use crate::order::{Ending, Kind, Order, State, Status};
+use crate::outbox::{Certainty, Standing};
 use crate::past::Mark;
-use crate::signed::{Draft, Signed};
-use crate::store::keys::Key;
-use crate::tag::{Purpose, Tag, default_reference, place_of};
+use crate::signed::{Draft, Keyed, Signed};
+use crate::tag::{Purpose, default_reference};
 
 const MAX_KEY_BYTES: usize = 255;
-/// How long an order's caller is still kept waiting once the gateway is stopping.
-const LAST_WAIT: Duration = Duration::from_secs(2);
 
 impl Gateway {
     /// Has the order carried out once, however often it is given under this key, and at whichever gateway of the client.
@@ -31,72 +28,44 @@ impl Gateway {
         order: &Order,
         wait: Duration,
     ) -> Result<Status, Error> {
-        let (call, outbox) = (Call::new(self, caller, key, wait)?, self.outbox());
-        let (ledger, stream, place) = (self.ledger(), self.stream(), &call.place);
-        let drafter = Drafter { ledger, stream, outbox, sender: outbox.sender(), caller, key, place };
-        let draft = async {
-            caller.check_may_order()?;
-            drafter.draft(order).await
+        let call = Call::new(self, caller, key, Instant::now() + wait)?;
+        let standing = match call.draft(order).await {
+            Ok(draft) => self.outbox().place(&call.key, draft, call.until).await?,
+            Err(error) => Box::pin(call.without_a_draft(error)).await?,
         };
-        let signed = match draft.await {
-            Ok(draft) => outbox.place(place.clone(), draft).await?,
-            Err(error @ Error::Unavailable(_)) => outbox.stored(place).await?.ok_or(error)?,
-            // The order may have been sound when it was first given, and an error would then say that it was never sent.
-            Err(error) => Box::pin(call.find()).await?.ok_or(error)?,
-        };
-        let request = signed.request.id();
-        let carries = call.check_carries(&signed, order).await;
-        // A pending request may itself be a repeat, and then does not say what the key stands for.
-        let may_give_way = carries == Err(Error::KeyReused)
-            && signed.state == State::Pending
-            && !outbox.has_signed_all().await?;
-        if !may_give_way {
-            carries?;
-        }
-        let (signed, delay) = call.await_outcome(signed).await?;
-        if may_give_way && signed.state == State::Pending {
-            return Err(Error::Unavailable(
-                "another order is pending under this key, and may be a repeat".into(),
-            ));
-        }
-        if may_give_way || signed.request.id() != request {
-            call.check_carries(&signed, order).await?;
-        }
-        call.status(&signed, delay).await
+        call.answer(order, standing).await
     }
 
-    /// How the order with this key stands, unless neither the store nor the ledger has one. It waits as [`Self::submit`] does.
-    pub async fn status(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Option<Status>, Error> {
-        let call = Call::new(self, caller, key, wait)?;
-        let Some(signed) = call.find().await? else { return Ok(None) };
-        let (signed, delay) = call.await_outcome(signed).await?;
-        let status = call.status(&signed, delay).await?;
-        // With only a part of a tag to match, a caller could search for a key that matches another caller's request.
-        let is_sure = signed.terms.is_some()
-            || matches!(call.purpose(&signed), Some(Purpose::Order(None) | Purpose::CallOff));
-        if !is_sure && !call.reaches(&status).await? {
-            let why = "the order with this key is of an account that the caller no longer has; repeat the order itself";
-            return Err(Error::Forbidden(why.into()));
-        }
-        Ok(Some(status))
-    }
-
-    /// The code with which a key of this caller's own was ended, if it was.
+    /// How the order with this key stands. It waits as [`Self::submit`] does.
     ///
-    /// Its `None` is no answer for a caller. It is as sure as the check that each order gets before it is signed.
+    /// If it has none, no call that has ended will ever have one carried out. Showing that takes an entry, and may take a fence.
+    pub async fn status(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Option<Status>, Error> {
+        Call::new(self, caller, key, Instant::now() + wait)?.look_up(Certainty::Final).await
+    }
+
+    /// The same, but its `None` is no answer for a caller, since a request of a gateway that has died may be on its way.
+    pub(crate) async fn peek(
+        &self,
+        caller: &Caller,
+        key: &str,
+        wait: Duration,
+    ) -> Result<Option<Status>, Error> {
+        Call::new(self, caller, key, Instant::now() + wait)?.look_up(Certainty::SoFar).await
+    }
+
+    /// The code with which a key of this caller's own was ended, if it was. Its `None` is as sure as that of [`Self::peek`].
     pub(crate) async fn ending(
         &self,
         caller: &Caller,
         key: &str,
         wait: Duration,
     ) -> Result<Option<u8>, Error> {
-        let call = Call::new(self, caller, key, wait)?;
-        let found = self.outbox().peek(&call.place).await?;
-        let Some(signed) = found.filter(|it| it.request.operation() == Operation::Void) else {
+        let call = Call::new(self, caller, key, Instant::now() + wait)?;
+        let found = self.outbox().find(&call.key, Certainty::SoFar, call.until).await?;
+        let Some(standing) = found.filter(|it| it.signed.request.operation() == Operation::Void) else {
             return Ok(None);
         };
-        let (signed, delay) = call.await_outcome(signed).await?;
-        match call.status(&signed, delay).await {
+        match call.status(&standing).await {
             Err(Error::Ended(code)) => Ok(Some(code)),
             status => status.map(|_| None),
         }
@@ -104,9 +73,10 @@ impl Gateway {
 
     /// Whether this caller gave the order under a shared key, as its request shows unless it was called off.
     pub(crate) async fn was_given_by(&self, caller: &Caller, key: &str) -> Result<bool, Error> {
-        let own = self.outbox().tags().of(caller.id(), key.trim_start_matches(SHARED));
-        let found = self.outbox().find(&place_of("", key.as_bytes())).await?;
-        Ok(found.is_some_and(|it| it.request.deadline() == Some(own.trailer(Purpose::Order(None)).deadline)))
+        let (outbox, tags) = (self.outbox(), self.outbox().tags());
+        let own = tags.of(caller.id(), key.trim_start_matches(SHARED)).trailer(Purpose::Order(None));
+        let found = outbox.find(&Keyed::new(tags, "", key), Certainty::Final, Instant::now()).await?;
+        Ok(found.is_some_and(|it| it.signed.request.deadline() == Some(own.deadline)))
     }
 
     /// The same as [`Self::status`] for a key of the caller's own choice, which is not found only if it was never used.
@@ -126,13 +96,17 @@ impl Gateway {
     /// Gives the order that a key has, whoever asks, or else ends the key for good with a code. The first code stands.
     ///
     /// A key has ended only once the log says so. Until then, every call with that key fails as [`Error::Unavailable`], and
-    /// afterwards the others fail as [`Error::Ended`].
+    /// afterwards the others fail as [`Error::Ended`]. Ending a key of the caller's own also stops that caller's orders under the
+    /// shared key of the same name.
     pub async fn end(&self, caller: &Caller, key: &str, code: u8, wait: Duration) -> Result<Ending, Error> {
         caller.check_may_order()?;
-        let call = Call::new(self, caller, key, wait)?;
-        let signed = self.outbox().place(call.place.clone(), Draft::ending(call.tag(), code)).await?;
-        let (signed, delay) = call.await_outcome(signed).await?;
-        match call.status(&signed, delay).await {
+        let (call, outbox) = (Call::new(self, caller, key, Instant::now() + wait)?, self.outbox());
+        if !key.starts_with(SHARED) {
+            outbox.gate.pass().await?;
+            outbox.announce_own_endings().await?;
+        }
+        let standing = outbox.place(&call.key, Draft::ending(call.key.tag, code), call.until).await?;
+        match call.status(&standing).await {
             Err(Error::Ended(code)) => Ok(Ending::Ended(code)),
             status => status.map(Ending::Ordered),
         }
@@ -148,35 +122,77 @@ impl Gateway {
 struct Call<'a> {
     gateway: &'a Gateway,
     caller: &'a Caller,
-    key: &'a str,
-    place: Key,
-    wait: Duration,
+    name: &'a str,
+    key: Keyed,
+    until: Instant,
 }
 
 impl<'a> Call<'a> {
-    fn new(gateway: &'a Gateway, caller: &'a Caller, key: &'a str, wait: Duration) -> Result<Self, Error> {
-        if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
+    fn new(gateway: &'a Gateway, caller: &'a Caller, name: &'a str, until: Instant) -> Result<Self, Error> {
+        if !(1..=MAX_KEY_BYTES).contains(&name.len()) {
             return Err(Error::Invalid(format!("an idempotency key takes 1 to {MAX_KEY_BYTES} bytes")));
         }
-        let owner = if key.starts_with(SHARED) { "" } else { caller.id() };
-        Ok(Self { gateway, caller, key, place: place_of(owner, key.as_bytes()), wait })
-    }
-
-    fn tag(&self) -> Tag {
-        self.gateway.outbox().tags().at(&self.place).expect("an order has a tag")
+        let owner = if name.starts_with(SHARED) { "" } else { caller.id() };
+        Ok(Self { gateway, caller, name, key: Keyed::new(gateway.outbox().tags(), owner, name), until })
     }
 
     fn purpose(&self, signed: &Signed) -> Option<Purpose> {
-        self.tag().purpose_of(&signed.request)
+        self.key.tag.purpose_of(&signed.request)
+    }
+
+    async fn draft(&self, order: &Order) -> Result<Draft, Error> {
+        let Self { gateway, caller, name, .. } = *self;
+        caller.check_may_order()?;
+        let (ledger, stream, tags) = (gateway.ledger(), gateway.stream(), gateway.outbox().tags());
+        Drafter { ledger, stream, tags, caller, key: name, tag: self.key.tag }.draft(order).await
+    }
+
+    /// The order may have been sound when it was first given, and an error would then say that it was never sent.
+    async fn without_a_draft(&self, error: Error) -> Result<Standing, Error> {
+        let found = match error {
+            Error::Unavailable(_) => {
+                self.gateway.outbox().at_hand(&self.key, Certainty::SoFar, self.until).await?
+            }
+            _ => self.find(Certainty::Final).await?,
+        };
+        found.ok_or(error)
+    }
+
+    /// What to tell the caller of this order, if the key stands so.
+    async fn answer(&self, order: &Order, standing: Standing) -> Result<Status, Error> {
+        match self.check_carries(&standing.signed, order).await {
+            // A pending request may itself be a repeat, and then does not say what the key stands for.
+            Err(Error::KeyReused) if standing.signed.state == State::Pending => {
+                Err(Error::Unavailable("another order is pending under this key, and may be a repeat".into()))
+            }
+            Err(error) => Err(error),
+            Ok(()) => self.status(&standing).await,
+        }
+    }
+
+    async fn look_up(&self, certainty: Certainty) -> Result<Option<Status>, Error> {
+        let Some(standing) = self.find(certainty).await? else { return Ok(None) };
+        let (status, signed) = (self.status(&standing).await?, &standing.signed);
+        // With only a part of a tag to match, a caller could search for a key that matches another caller's request.
+        let is_sure = signed.terms.is_some()
+            || signed.request.tag() == Some(self.key.tag.whole)
+            || matches!(self.purpose(signed), Some(Purpose::Order(None) | Purpose::CallOff));
+        if !is_sure && !self.reaches(&status).await? {
+            let why = "the order with this key is of an account that the caller no longer has; repeat the order itself";
+            return Err(Error::Forbidden(why.into()));
+        }
+        Ok(Some(status))
     }
 
     /// An order under a shared key is shown only to those who reach its account.
-    async fn find(&self) -> Result<Option<Signed>, Error> {
-        let Some(signed) = self.gateway.outbox().find(&self.place).await? else { return Ok(None) };
-        let is_shown = !self.key.starts_with(SHARED)
-            || matches!(self.purpose(&signed), Some(Purpose::End(_)))
-            || self.reaches(&self.status(&signed, None).await?).await?;
-        Ok(is_shown.then_some(signed))
+    async fn find(&self, certainty: Certainty) -> Result<Option<Standing>, Error> {
+        let Some(found) = self.gateway.outbox().find(&self.key, certainty, self.until).await? else {
+            return Ok(None);
+        };
+        let is_shown = !self.name.starts_with(SHARED)
+            || matches!(self.purpose(&found.signed), Some(Purpose::End(_)))
+            || self.reaches(&self.status(&found).await?).await?;
+        Ok(is_shown.then_some(found))
     }
 
     /// Whether the caller has the account for which an order was given.
@@ -196,37 +212,15 @@ impl<'a> Call<'a> {
                         Purpose::CallOff => true,
                         purpose => purpose == Purpose::order(order.deadline_of(&signed.request.operation())),
                     };
-                let reference = default_reference(self.gateway.outbox().sender(), self.caller.id(), self.key);
+                let reference =
+                    default_reference(self.gateway.outbox().sender(), self.caller.id(), self.name);
                 has_deadline && Box::pin(self.gateway.carries(signed, order, reference)).await?
             }
         };
         if is_same { Ok(()) } else { Err(Error::KeyReused) }
     }
 
-    /// The key's request when the wait ends, and why it is still pending if the gateway has been told.
-    async fn await_outcome(&self, signed: Signed) -> Result<(Signed, Option<String>), Error> {
-        if signed.state != State::Pending {
-            return Ok((signed, None));
-        }
-        // A task of its own sends it at once even if the caller does not wait.
-        let (outbox, place, pending, wait) =
-            (self.gateway.outbox().clone(), self.place.clone(), signed.clone(), self.wait);
-        let sending = tokio::spawn(async move { outbox.settle(place, pending, wait.max(TIMEOUT)).await });
-        tokio::select! {
-            biased;
-            Ok(sent) = sending => match sent {
-                Ok(settled) => Ok((settled, None)),
-                Err(Error::Unavailable(why)) => Ok((signed, Some(why))),
-                // The key is used, and no wait would show by what.
-                Err(doubt @ Error::InDoubt(_)) => Err(doubt),
-                Err(other) => Ok((signed, Some(other.to_string()))),
-            },
-            () = sleep(wait) => Ok((signed, None)),
-            () = async { self.gateway.stopping().await; sleep(LAST_WAIT).await } => Ok((signed, None)),
-        }
-    }
-
-    async fn status(&self, signed: &Signed, delay: Option<String>) -> Result<Status, Error> {
+    async fn status(&self, Standing { signed, delay }: &Standing) -> Result<Status, Error> {
         // Another gateway may have verified it. No balance that this one gives from now on may be older.
         if let Some(logged) = signed.state.logged() {
             self.gateway.ledger().client().has_seen(logged.position);
@@ -236,7 +230,7 @@ impl<'a> Call<'a> {
         {
             return Err(match signed.state {
                 State::Pending => {
-                    Error::Unavailable(delay.unwrap_or("the ledger has yet to end the key".into()))
+                    Error::Unavailable(delay.clone().unwrap_or("the ledger has yet to end the key".into()))
                 }
                 _ => Error::Ended(code),
             });
@@ -251,14 +245,7 @@ impl<'a> Call<'a> {
             }
             state => state,
         };
-        Ok(Status {
-            key: self.key.into(),
-            kind,
-            transfer,
-            currency,
-            request: signed.request.id(),
-            state,
-            delay,
-        })
+        let (key, request, delay) = (self.name.into(), signed.request.id(), delay.clone());
+        Ok(Status { key, kind, transfer, currency, request, index: signed.index, state, delay })
     }
 }

@@ -4,11 +4,9 @@
 //! | Module | Owns |
 //! |---|---|
 //! | `store` | ordered keys and values, in a folder or in PostgreSQL |
-//! | `outbox` | idempotency keys and sequences: each order is signed, stored, and only then sent |
+//! | `outbox` | sending each key's order until it has an outcome, sequences, the journal of pending orders, and look-ups |
 //! | `tag`, `owners` | the hash by which the ledger knows each request's key, and the callers that own keys |
-//! | `recovery`, `counter` | fences, and the store's account of its client's sequences |
-//! | `reader`, `strays`, `trace` | the requests that the log has and the store did not sign |
-//! | `history`, `first`, `logged_order` | what the store and the ledger say of a key, and of its order |
+//! | `signed`, `first`, `logged_order` | a key's request, and what the ledger says of a key and of its order |
 //! | `import`, `past` | giving the ledger the keys of earlier releases, and the marks which say that this is done |
 //! | `events` | the durable stream, copied from proved feeds |
 //! | `ledger` | proved facts that are kept in memory |
@@ -25,7 +23,6 @@ mod admission;
 mod calendar;
 mod caller;
 mod config;
-mod counter;
 mod delivery_ids;
 mod drafting;
 mod error;
@@ -33,7 +30,6 @@ mod events;
 mod first;
 mod former_export;
 mod gateway;
-mod history;
 mod http;
 mod import;
 mod intake;
@@ -47,16 +43,12 @@ mod outbox;
 mod owners;
 mod page;
 mod past;
-mod reader;
-mod recovery;
 mod server;
 mod signed;
 mod signer;
 mod store;
-mod strays;
 mod tag;
 mod timer;
-mod trace;
 mod webhooks;
 
 pub use caller::Caller;

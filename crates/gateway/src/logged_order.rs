@@ -1,4 +1,4 @@
-//! Reads an order back from its request in the log, for a key whose terms the store lacks.
+//! Reads an order back from its request in the log, for a key whose terms the gateway does not remember.
 
 use epochal_protocol::{AccountId, Currency, Details, Operation, Reference, Transfer, UNTIL_DEADLINE};
 
@@ -6,8 +6,7 @@ use crate::error::Error;
 use crate::gateway::Gateway;
 use crate::ledger::{ever_had, long_bic};
 use crate::order::{Action, Kind, Money, Order, Payee};
-use crate::signed::Signed;
-use crate::trace::{answer_of, transfer_of};
+use crate::signed::{Signed, answer_of, transfer_of};
 
 impl Gateway {
     /// What the order's status says of it.

@@ -107,6 +107,8 @@ pub struct Status {
     pub currency: Currency,
     /// The request that carries it. While it is pending, that can change.
     pub request: RequestId,
+    /// Its index in that request, which is above 0 only in a batch.
+    pub index: u32,
     /// What came of it.
     pub state: State,
     /// Why it is still pending, if the gateway has been told.
@@ -138,7 +140,7 @@ pub enum State {
 /// The entry that decided an order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Logged {
-    /// Its position. A payment's id is this, with the index 0.
+    /// Its position. A payment's id is this, with its [index](Status::index).
     pub position: Position,
     /// Its time.
     pub time: Time,

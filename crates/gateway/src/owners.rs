@@ -1,5 +1,7 @@
 //! Who owns the idempotency keys in a store. A caller owns its keys by its [id](Caller::id), which must outlast a change of name.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 
 use crate::caller::Caller;
@@ -7,47 +9,36 @@ use crate::store::keys::{Lock, Table, Writes, under};
 use crate::store::transactions::Store;
 use crate::tag::{parts_of, place_of};
 
-#[derive(Default)]
-pub struct Owners {
-    /// The ids of the configured callers.
-    pub present: Vec<String>,
-    /// The other ids that have orders in the store.
-    pub departed: Vec<String>,
-}
-
-impl Owners {
-    /// It fails if a caller's token shows that it was renamed, and it has not been given its id.
-    pub async fn enrol(store: &Store, callers: &[Caller]) -> Result<Self> {
-        let keys = Vec::from_iter(callers.iter().map(|it| Table::Tokens.key(&[&it.token_hash()])));
-        let (transaction, mut writes) = (store.begin(Lock::Records).await?, Writes::new());
-        let stored = transaction.get_many(keys.clone()).await?;
-        for ((caller, key), stored) in callers.iter().zip(keys).zip(stored) {
-            let first = stored.as_deref().map_or(Ok(caller.id()), str::from_utf8)?;
-            ensure!(
-                first == caller.id() || caller.was_given_an_id(),
-                "the token of the caller `{0}` was that of `{first}`. If it was renamed, add `id = \"{first}\"` to it, \
+/// The ids of the configured callers, and of all that have orders of an earlier release in the store.
+///
+/// It fails if a caller's token shows that it was renamed, and it has not been given its id.
+pub async fn enrol(store: &Store, callers: &[Caller]) -> Result<BTreeSet<String>> {
+    let keys = Vec::from_iter(callers.iter().map(|it| Table::Tokens.key(&[&it.token_hash()])));
+    let (transaction, mut writes) = (store.begin(Lock::Records).await?, Writes::new());
+    let stored = transaction.get_many(keys.clone()).await?;
+    for ((caller, key), stored) in callers.iter().zip(keys).zip(stored) {
+        let first = stored.as_deref().map_or(Ok(caller.id()), str::from_utf8)?;
+        ensure!(
+            first == caller.id() || caller.was_given_an_id(),
+            "the token of the caller `{0}` was that of `{first}`. If it was renamed, add `id = \"{first}\"` to it, \
                  so that it keeps its idempotency keys. If it is another system, give it a new token",
-                caller.name()
-            );
-            writes.insert(key, Some(caller.id().into()));
-        }
-        transaction.commit(writes).await?;
-
-        let (present, mut departed) =
-            (Vec::from_iter(callers.iter().map(|it| it.id().to_owned())), Vec::new());
-        // Shared keys come first, and have no owner. Each step skips all the keys of one owner.
-        let (mut owner, end) = (String::new(), under(Table::Orders.key(&[]), None).end);
-        while let Some((place, _)) =
-            store.scan(under(place_of(&owner, &[]), None).end..end.clone(), 1).await?.pop()
-        {
-            owner = parts_of(&place)
-                .ok_or_else(|| anyhow::anyhow!("an order's key in the store is damaged"))?
-                .0
-                .into();
-            if !present.contains(&owner) {
-                departed.push(owner.clone());
-            }
-        }
-        Ok(Self { present, departed })
+            caller.name()
+        );
+        writes.insert(key, Some(caller.id().into()));
     }
+    transaction.commit(writes).await?;
+
+    let mut all = BTreeSet::from_iter(callers.iter().map(|it| it.id().to_owned()));
+    // Shared keys come first, and have no owner. Each step skips all the keys of one owner.
+    let (mut owner, end) = (String::new(), under(Table::Orders.key(&[]), None).end);
+    while let Some((place, _)) =
+        store.scan(under(place_of(&owner, &[]), None).end..end.clone(), 1).await?.pop()
+    {
+        owner = parts_of(&place)
+            .ok_or_else(|| anyhow::anyhow!("an order's key in the store is damaged"))?
+            .0
+            .into();
+        all.insert(owner.clone());
+    }
+    Ok(all)
 }

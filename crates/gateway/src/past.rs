@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::KeyTag;
@@ -11,6 +10,7 @@ use tokio::time::timeout;
 
 use crate::error::Error;
 use crate::ledger::TIMEOUT;
+use crate::signed::Keyed;
 use crate::tag::{Tags, default_reference, digest, tag_of_reference};
 
 /// A fact that holds once its tag is used. The tags follow from the order of these variants, so add new ones last.
@@ -26,12 +26,14 @@ pub enum Mark {
     Keyless,
     /// Some keys came from a former store.
     FormerStores,
-    /// No other caller had left when the caller with this id came, so it is not one that was renamed.
-    Caller(String),
+    /// Some caller may have ended a key of its own, which stops its orders under a shared key.
+    OwnEndings,
+    /// This place in the roll of callers is taken.
+    Caller(u32),
 }
 
 impl Mark {
-    /// All but the callers'.
+    /// Those that an import makes.
     pub const GENERAL: [Self; 5] =
         [Self::Imported, Self::ShortTags, Self::References, Self::Keyless, Self::FormerStores];
 
@@ -40,25 +42,34 @@ impl Mark {
     }
 }
 
-/// The marks that the ledger has.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Past(pub BTreeSet<Mark>);
+pub type Marks = BTreeSet<Mark>;
+
+/// What an order must be held against besides its own tag.
+pub struct Past {
+    /// The marks that the ledger has.
+    pub marks: Marks,
+    /// The ids of the callers that have left the configuration, and may have been renamed.
+    pub departed: Vec<String>,
+    /// Whether the store has orders of an earlier release.
+    pub has_old_orders: bool,
+}
 
 impl Past {
     pub fn has(&self, mark: &Mark) -> bool {
-        self.0.contains(mark)
+        self.marks.contains(mark)
     }
 
-    /// Whether the ledger may have a tag that no store can read from this network's log.
-    pub fn is_partly_elsewhere(&self, tags: Tags) -> bool {
-        tags.network.predecessor().is_some() || self.has(&Mark::FormerStores)
+    /// Whether some orders have aliases or suspects.
+    pub fn needs_questions(&self) -> bool {
+        self.has(&Mark::ShortTags) || self.has(&Mark::References) || !self.departed.is_empty()
     }
 
     /// The other tags under which the import may have put a key. The ledger does not hold an order against those.
-    pub fn aliases(&self, tags: Tags, owner: &str, key: &str) -> Vec<KeyTag> {
-        let short = self.has(&Mark::ShortTags).then(|| tags.of(owner, key).short());
-        let reference =
-            self.has(&Mark::References).then(|| tag_of_reference(default_reference(tags.sender, owner, key)));
+    pub fn aliases(&self, tags: Tags, key: &Keyed) -> Vec<KeyTag> {
+        let (short, (owner, name)) = (self.has(&Mark::ShortTags).then(|| key.tag.short()), key.parts());
+        let reference = self
+            .has(&Mark::References)
+            .then(|| tag_of_reference(default_reference(tags.sender, owner, name)));
         short.into_iter().chain(reference).collect()
     }
 }
@@ -80,11 +91,10 @@ pub enum Stage {
 pub struct Gate {
     pub stage: watch::Sender<Stage>,
     pub wanted: Notify,
-    /// Whether an order would still have to wait for what the gateway does at its start.
-    pub is_recovering: AtomicBool,
 }
 
-const RUNNING: &str = "the gateway is giving the ledger the keys of its earlier orders";
+const RUNNING: &str =
+    "the gateway is finding out what the ledger knows of its earlier orders, and giving it their keys";
 
 impl Gate {
     pub fn past(&self) -> Option<Arc<Past>> {
@@ -112,9 +122,7 @@ impl Gate {
     /// Why no order can be taken.
     pub fn hindrance(&self) -> Option<String> {
         match &*self.stage.borrow() {
-            Stage::Idle | Stage::Done(_) => {
-                self.is_recovering.load(Relaxed).then(|| "the gateway is starting".into())
-            }
+            Stage::Idle | Stage::Done(_) => None,
             Stage::Running => Some(RUNNING.into()),
             Stage::Failed(why) => Some(why.clone()),
         }
@@ -124,9 +132,9 @@ impl Gate {
 /// Ledgers hold these for good.
 #[test]
 fn a_mark_has_the_tag_that_it_always_had() {
-    let marks = Mark::GENERAL.into_iter().chain([Mark::Caller("a".into())]);
+    let marks = Mark::GENERAL.into_iter().chain([Mark::OwnEndings, Mark::Caller(1)]);
     assert_eq!(
         Vec::from_iter(marks.map(|mark| format!("{:.8}", mark.tag().to_string()))),
-        ["afd3e61d", "8ad064b7", "021763e4", "d78a660d", "e34cae71", "5f72b50f"]
+        ["afd3e61d", "8ad064b7", "021763e4", "d78a660d", "e34cae71", "6c29785b", "400cf6aa"]
     );
 }

@@ -1,19 +1,45 @@
-//! A key's request, before it is signed and as the store keeps it.
+//! A key's request, before it is signed and as it is sent or stored.
 
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_client::{VerifiedReceipt, imported_sequence};
+use epochal_client::VerifiedReceipt;
+use epochal_protocol::limits::FENCE_STEP;
 use epochal_protocol::{
-    AccountId, Currency, HoldId, Operation, Outcome, PaymentId, Reference, Refusal, Request, Transfer,
+    AccountId, Currency, HoldId, Operation, Outcome, PaymentId, Reference, Refusal, Request, Signature,
+    Transfer,
 };
 
 use crate::order::{Kind, Logged, State};
-use crate::tag::{Purpose, Tag, Trailer};
-use crate::trace::transfer_of;
+use crate::store::keys::Key;
+use crate::tag::{Purpose, Tag, Tags, Trailer, parts_of, place_of};
 
 /// Stands for the fingerprint in a record that has no terms.
 const NO_TERMS: [u8; 32] = [0; 32];
+
+/// An idempotency key with its owner.
+#[derive(Clone)]
+pub struct Keyed {
+    /// Both, as a store names them.
+    pub place: Key,
+    pub tag: Tag,
+}
+
+impl Keyed {
+    pub fn new(tags: Tags, owner: &str, key: &str) -> Self {
+        Self { place: place_of(owner, key.as_bytes()), tag: tags.of(owner, key) }
+    }
+
+    /// It is `None` unless the place is that of an order.
+    pub fn at(tags: Tags, place: Key) -> Option<Self> {
+        Some(Self { tag: tags.at(&place)?, place })
+    }
+
+    /// The owner and the key.
+    pub fn parts(&self) -> (&str, &str) {
+        parts_of(&self.place).expect("it is the place of an order")
+    }
+}
 
 /// A request that is ready to be signed.
 #[derive(Clone)]
@@ -22,14 +48,36 @@ pub struct Draft {
     pub operation: Operation,
     /// A proof has none, since it does no harm twice.
     pub trailer: Option<Trailer>,
-    /// Whether its caller has said that it repeats nothing.
-    pub is_new: bool,
+    pub novelty: Novelty,
+    /// The place of a key whose ending stops it.
+    pub unless: Option<Key>,
+    /// The payment whose proof the ledger needs first.
+    pub proves: Option<PaymentId>,
+}
+
+/// Whether an order may repeat that of a caller that has left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Novelty {
+    /// It may.
+    Unclaimed,
+    /// Its caller has said that it does not.
+    Claimed,
+    /// That has been decided, or it is no order.
+    Known,
 }
 
 impl Draft {
     /// One that carries no caller's order.
     pub fn plain(operation: Operation, trailer: Option<Trailer>) -> Self {
-        Self { terms: None, operation, trailer, is_new: false }
+        Self { terms: None, operation, trailer, novelty: Novelty::Known, unless: None, proves: None }
+    }
+
+    /// Whether two drafts under one key are for the same order, or both end the key.
+    pub fn is_like(&self, other: &Self) -> bool {
+        match (self.terms, other.terms) {
+            (Some(own), Some(theirs)) => own.fingerprint == theirs.fingerprint && self.unless == other.unless,
+            _ => self.operation == other.operation,
+        }
     }
 
     pub fn ending(tag: Tag, code: u8) -> Self {
@@ -45,6 +93,9 @@ pub struct Signed {
     pub terms: Option<Terms>,
     pub request: Request,
     pub state: State,
+    /// The index of its payment in its entry.
+    #[borsh(skip)]
+    pub index: u32,
 }
 
 /// What an order's status says of it, whichever request carries it. All but the fingerprint follows from the log too.
@@ -84,53 +135,40 @@ fn read_terms(reader: &mut impl Read) -> io::Result<Option<Terms>> {
 }
 
 impl Signed {
+    pub fn new(terms: Option<Terms>, request: Request, state: State) -> Self {
+        Self { terms, request, state, index: 0 }
+    }
+
+    /// Whether its request can be sent as it is.
+    pub fn is_signed(&self) -> bool {
+        !self.request.bytes().ends_with(&Signature::ZERO.0)
+    }
+
     /// What signs its order once more.
     pub fn draft(&self, trailer: Option<Trailer>) -> Draft {
         let operation = match self.request.details() {
             Some(details) => self.request.operation().with(*details),
             None => self.request.operation(),
         };
-        Draft { terms: self.terms, operation, trailer, is_new: false }
+        Draft { terms: self.terms, ..Draft::plain(operation, trailer) }
     }
 
     /// The request of an entry, and what came of it.
     pub fn read_from(receipt: &VerifiedReceipt) -> Self {
-        Self { terms: None, request: request_of(receipt).clone(), state: state_of(receipt) }
+        Self::new(None, request_of(receipt).clone(), state_of(receipt))
     }
 
     pub fn sequence(&self) -> u64 {
         self.request.id().sequence.0
     }
 
-    /// Whether the ledger did nothing, because an earlier request had its tag.
-    pub fn is_repeated(&self) -> bool {
-        matches!(self.state, State::Refused(_, Refusal::KeyInUse))
-    }
-
-    /// Whether it is a late void, which leaves its tag free.
-    pub fn only_asked(&self) -> bool {
-        matches!(self.state, State::Refused(_, Refusal::Late)) && self.request.operation() == Operation::Void
-    }
-
-    /// Whether it only leads to the key's [first request](crate::first), and so has no outcome that a caller may be given.
-    pub fn is_pointer(&self) -> bool {
-        self.is_repeated() || self.imported().is_some()
-    }
-
-    /// The sequence of the old request that it names, if it is an import.
-    pub fn imported(&self) -> Option<u64> {
-        imported_sequence(&self.request.operation()).filter(|_| self.terms.is_none()).map(|old| old.0)
-    }
-
     /// Its entry and outcome, in words.
     pub fn describe(&self) -> String {
-        if let Some(old) = self.imported() {
-            return format!("an earlier release's order with sequence {old}");
-        }
         let Some(logged) = self.state.logged() else {
             return format!("the pending order with sequence {}", self.sequence());
         };
-        let (id, operation) = (PaymentId { position: logged.position, index: 0 }, self.request.operation());
+        let (id, operation) =
+            (PaymentId { position: logged.position, index: self.index }, self.request.operation());
         let payee =
             transfer_of(&operation).map(|(_, it)| format!("to {}, ", it.to.printed())).unwrap_or_default();
         match self.state {
@@ -164,4 +202,37 @@ pub fn state_of(receipt: &VerifiedReceipt) -> State {
         // Only a payment's proof that the log has outgrown is neither done nor refused.
         false => State::Refused(logged(receipt), receipt.refusal_of(0).unwrap_or(Refusal::NotProved)),
     }
+}
+
+/// Whether it is a fence above all that a gateway of an earlier release had signed. None of those signed a step or more above a proved
+/// floor. The floor that the fence's signer read may have been stale, so only the one that it found counts.
+pub fn stops_all(receipt: &VerifiedReceipt) -> bool {
+    matches!(receipt.outcome(), Outcome::Fenced(found) if found.floor.0 + FENCE_STEP <= sequence_of(receipt))
+}
+
+/// The kind of order that an operation carries, and its transfer, unless it has none or answers a hold.
+pub fn transfer_of(operation: &Operation) -> Option<(Kind, Transfer)> {
+    match *operation.bare() {
+        Operation::Transfers { ref transfers, .. } if transfers.len() == 1 => Some((Kind::Pay, transfers[0])),
+        Operation::Hold { transfer, .. } => Some((Kind::Hold, transfer)),
+        Operation::Return { transfer, .. } => Some((Kind::Return, transfer)),
+        Operation::Message { from, to, reference } => {
+            Some((Kind::Message, Transfer { from, to, amount: 0, reference }))
+        }
+        _ => None,
+    }
+}
+
+/// The kind of answer that an operation gives, and to which hold.
+pub fn answer_of(operation: &Operation) -> Option<(Kind, HoldId)> {
+    match *operation.bare() {
+        Operation::Accept { hold, .. } => Some((Kind::Accept, hold)),
+        Operation::Reject { hold } => Some((Kind::Reject, hold)),
+        _ => None,
+    }
+}
+
+/// Whether a gateway could have signed an operation for an order.
+pub fn is_order(operation: &Operation) -> bool {
+    transfer_of(operation).is_some() || answer_of(operation).is_some()
 }

@@ -2,7 +2,7 @@
 //!
 //! | Bytes of the tag | What they hash |
 //! |---|---|
-//! | 0 to 3, and 8 to 11 | The key alone, so that a renamed caller's key can still be noticed |
+//! | 0 to 3, and 8 to 11 | The key alone |
 //! | 4 to 7, and 14 bits from 12 on | The key and its owner |
 //!
 //! The last 18 bits are zero. Release 486dc0ef signed no tag, but put the first half in a request's nonce and the other 46 bits in a
@@ -123,9 +123,8 @@ impl Tags {
         Tag { nonce, rest, whole: if is_by_hold { self.localise(tag) } else { tag } }
     }
 
-    /// The tag of what is stored in a place, if that is an order or its call-off.
+    /// The tag of what is stored in a place, if that is an order.
     pub fn at(self, place: &[u8]) -> Option<Tag> {
-        let place = place.strip_prefix(&[Table::CallOffs as u8]).unwrap_or(place);
         parts_of(place).map(|(owner, key)| self.of(owner, key))
     }
 

@@ -1,183 +1,315 @@
-//! Two gateways of one client, one idempotency key, and stores that are lost, restored or copied from each other.
+//! Two gateways of one client that share a journal and no lock, one idempotency key, and one look-up of it.
 //!
-//! The ledger runs each sequence once, in any order, and a request that was signed may arrive at any later time. A fence's
-//! sequence is any that the ledger would take, since the floor that its signer read may be stale.
+//! A request that was signed may run at any time and any number of times, until a fence passes its block of sequences. So nothing
+//! here rests on a timer. Calls end at any point, gateways crash, and a dead gateway's write to the journal may still land.
 //!
-//! The ledger here keeps no tags, and a gateway signs the key whenever its store calls it free. So one entry shows that a store which
-//! has fenced and read the log is right to call a key free, as a look-up and the import need. A real order need not wait for the read.
+//! The first gateway makes the look-up. Whichever has a key file may sign for the key book at any time, which opens the book. That
+//! covers the move from protocol version 3, and a sibling that has yet to notice it.
+
+use std::collections::BTreeSet;
 
 use crate::explore::{Move, Rules};
 
-pub const TWICE: &str = "the log has two entries for one key";
-
-const STEP: u8 = 2;
-const SEQUENCES: u8 = 11;
+pub const TWICE: &str = "the key is used twice";
+pub const DENIED: &str = "a key that got 404 is used by a call that had ended";
+pub const FORGOTTEN: &str = "an order that got 202 is neither in the journal nor decided";
+pub const STUCK: &str = "the ledger would not run a fully checked order for an unused key";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Flaw {
-    /// The log does not show a request's key.
-    Untagged,
-    /// A gateway signs without a fence of its own.
-    NoFirstFence,
-    /// A store goes back under a running gateway, and its incarnation stays the same.
-    UnseenRestore,
-    /// A gateway goes on above another store's fence.
-    AnyFenceWillDo,
-    /// A fence counts even if it is less than a step above the floor that it found.
-    ShortFence,
-    /// A floor counts even if it is above the store's counter.
-    AnyFloorWillDo,
-    /// A gateway signs while the store has yet to read what is below its fence.
-    SignWhileReading,
+    /// A gateway signs in a block that it has not claimed.
+    Unclaimed,
+    /// A look-up only asks the ledger, and stops nothing.
+    NoFence,
+    /// It does not ask again after the fence.
+    AsksOnce,
+    /// It takes itself for the only signer by a floor that it read after its question.
+    LateFloor,
+    /// A gateway takes its sequence after it has seen that a call still wants the order.
+    LateSequence,
+    /// It signs again for a call that has ended, though the journal lacks the order.
+    SignsUnwanted,
+    /// A look-up ignores the journal.
+    JournalUnread,
+    /// It reads the journal only after its probe.
+    JournalLast,
+    /// It does not wait for writes that are under way.
+    WriteUnawaited,
+    /// A call gets 202 before the journal has its order.
+    Early202,
+    /// A row is deleted when its order is signed.
+    EarlyDelete,
+    /// The ledger does not look at the stamps.
+    NoStamps,
+    /// A stamp that other keys push out of its bucket is forgotten.
+    NoCatchAll,
+    /// Any stamp stops an order, even one at or before `checked_through`.
+    AnyStamp,
+    /// A probe leaves no stamp.
+    ProbeOnlyAsks,
+    /// An order for the book is not held against the permanent tags.
+    TreeUnread,
+    /// A permanent tag is still taken once the book is open.
+    TagsAfterMove,
+    /// The gateway reads its key file's position after it has looked the key up.
+    LatePosition,
+    /// Its key file passes a record that it lacks.
+    SkipsGap,
+    /// A crash keeps the file's position and loses a key.
+    TornIndex,
+    /// An export drops the book's count and digest.
+    BareExport,
+    /// A position of the old network counts in the new one.
+    OldPosition,
+}
+
+/// How often each thing may still happen.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct Budget {
+    pub calls: u8,
+    pub claims: u8,
+    pub signs: u8,
+    pub floods: u8,
+    pub crashes: u8,
+    pub exports: u8,
+}
+
+/// A request: its block, and its `checked_through` unless it has a permanent tag.
+type Request = (u8, Option<u8>);
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Gateway {
+    /// A bit for each block that this process has won.
+    won: u8,
+    has_call: bool,
+    /// Whether it knows the journal to have the order.
+    is_journaled: bool,
+    /// Whether it has signed the order, and so has it in memory.
+    has_signed: bool,
+    /// What it has made ready, and whether it has since seen that the order is wanted.
+    ready: Option<(Request, bool)>,
+    /// The position through which its key file is proved, and whether that has the key.
+    file: Option<(u8, bool)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
-enum Order {
+enum LookUp {
     #[default]
-    Unknown,
-    Pending(u8),
-    Logged,
+    Unbegun,
+    /// It has passed the journal, and knows this floor.
+    Begun(u8),
+    Asked(u8),
+    /// It needs the floor to reach this block.
+    Fencing(u8),
+    /// Its probe has this position.
+    Probed(u8),
+    Free,
+    Denied,
 }
 
-/// A set of sequences.
-#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
-struct Set(u16);
-
-impl Set {
-    fn has(self, sequence: u8) -> bool {
-        self.0 >> sequence & 1 == 1
-    }
-
-    fn add(&mut self, sequence: u8) {
-        self.0 |= 1 << sequence;
-    }
-
-    fn each(self) -> impl Iterator<Item = u8> {
-        (0..SEQUENCES).filter(move |&sequence| self.has(sequence))
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
-struct Store {
-    next: u8,
-    unread_from: Option<u8>,
-    /// The fences that it signed, that were a step above the floor, and that it has yet to pass.
-    fences: Set,
-    order: Order,
-}
-
-#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
-struct Process {
-    /// The last fence that it signed in the store's present incarnation, until it has the receipt.
-    awaited: Option<u8>,
-    has_fenced: bool,
-    floor: u8,
-}
-
-#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
 pub struct State {
-    /// The sequences that are used or voided.
-    used: Set,
-    /// Where the log has the key.
-    entries: Set,
-    /// The requests on their way: those of the key, and those of other keys.
-    sent: [Set; 2],
-    stores: [Store; 2],
-    processes: [Process; 2],
-    /// It is empty at first, so restoring it then loses the store.
-    backup: Store,
-    is_restored: bool,
-}
-
-impl State {
-    fn floor(&self) -> u8 {
-        self.used.0.trailing_ones() as u8
-    }
+    left: Budget,
+    claimed: u8,
+    /// The lowest block that no fence has passed.
+    floor: u8,
+    position: u8,
+    is_book_open: bool,
+    is_in_tree: bool,
+    /// The position of the key's record in the book.
+    record: Option<u8>,
+    /// The key's own stamp, and the one in its bucket that stands for every key.
+    stamps: [u8; 2],
+    wire: BTreeSet<Request>,
+    gateways: [Gateway; 2],
+    has_row: bool,
+    /// A write of the row that is under way, and its gateway unless that has died.
+    write: Option<Option<usize>>,
+    look_up: LookUp,
+    // Only the checks read the rest.
+    uses: u8,
+    is_promised: bool,
+    /// Whether a call was open during the look-up, or came later.
+    is_excused: bool,
 }
 
 pub struct Gateways {
-    pub share_a_store: bool,
+    pub budget: Budget,
+    pub have_key_files: [bool; 2],
+    pub looks_up: bool,
     pub flaw: Option<Flaw>,
 }
+
+type Step<'a> = &'a mut dyn FnMut(bool, &'static str, &dyn Fn(&mut State));
 
 impl Gateways {
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
 
-    fn store_of(&self, process: usize) -> usize {
-        if self.share_a_store { 0 } else { process }
+    fn is_behind(&self, state: &State, checked: u8) -> bool {
+        let checked = if self.has(Flaw::AnyStamp) { 0 } else { checked };
+        !self.has(Flaw::NoStamps) && state.stamps.iter().any(|&stamp| stamp > checked)
     }
 
-    fn steps(&self, state: &State, own: usize, mut step: impl FnMut(&'static str, &dyn Fn(&mut State))) {
-        let (at, floor) = (self.store_of(own), state.floor());
-        let (process, store) = (state.processes[own], state.stores[at]);
-
-        let lowest = floor.next_multiple_of(STEP);
-        for fence in [lowest, lowest + STEP].into_iter().filter(|&it| it < SEQUENCES && !state.used.has(it)) {
-            step("commits a fence", &|next| {
-                next.used.0 |= (2 << fence) - 1;
-                if floor + STEP <= fence || self.has(Flaw::ShortFence) {
-                    next.processes[own].awaited = Some(fence);
+    /// The ledger's rule.
+    fn run(&self, state: &mut State, checked: Option<u8>) {
+        match checked {
+            None if state.is_in_tree || state.is_book_open && !self.has(Flaw::TagsAfterMove) => {}
+            None => (state.is_in_tree, state.uses) = (true, state.uses + 1),
+            Some(checked) => {
+                state.is_book_open = true;
+                if (!state.is_in_tree || self.has(Flaw::TreeUnread)) && !self.is_behind(state, checked) {
+                    state.position += 1;
+                    (state.stamps[0], state.record) = (state.position, Some(state.position));
+                    state.uses += 1;
                 }
-                for each in (0..2).filter(|&it| it == at || self.has(Flaw::AnyFenceWillDo)) {
-                    if floor + STEP <= fence {
-                        next.stores[each].fences.add(fence);
-                    }
-                }
-            });
-        }
-        for fence in store.fences.each().chain(process.awaited) {
-            step("moves the counter past a fence", &|next| {
-                let (process, store) = (&mut next.processes[own], &mut next.stores[at]);
-                if store.next <= fence {
-                    store.unread_from.get_or_insert(store.next);
-                    store.next = fence + 1;
-                    store.fences.0 &= !((2 << fence) - 1);
-                }
-                process.floor = process.floor.max(fence + 1);
-                process.has_fenced |= process.awaited.take_if(|awaited| *awaited == fence).is_some();
-            });
-        }
-        if let Some(from) = store.unread_from {
-            step("reads the log up to the fence", &|next| {
-                next.stores[at].unread_from = None;
-                if (from..store.next).any(|it| state.entries.has(it)) && !self.has(Flaw::Untagged) {
-                    next.stores[at].order = Order::Logged;
-                }
-            });
-        }
-        if floor <= store.next || self.has(Flaw::AnyFloorWillDo) {
-            step("reads the floor", &|next| next.processes[own].floor = floor);
-        }
-
-        if (process.has_fenced || self.has(Flaw::NoFirstFence))
-            && (store.unread_from.is_none() || self.has(Flaw::SignWhileReading))
-            && store.next < SEQUENCES.min(process.floor + STEP)
-        {
-            step("signs another key's order", &|next| {
-                next.sent[1].add(store.next);
-                next.stores[at].next += 1;
-            });
-            let is_lost = |sequence| state.used.has(sequence) && !state.entries.has(sequence);
-            if store.order == Order::Unknown || matches!(store.order, Order::Pending(it) if is_lost(it)) {
-                step("signs the key's order", &|next| {
-                    next.sent[0].add(store.next);
-                    next.stores[at].order = Order::Pending(store.next);
-                    next.stores[at].next += 1;
-                });
             }
         }
+    }
 
-        if !state.is_restored {
-            step("has its store backed up", &|next| next.backup = store);
-            step("has the backup loaded into its store", &|next| {
-                (next.stores[at], next.is_restored) = (std::mem::take(&mut next.backup), true);
-                for each in (0..2).filter(|&it| self.store_of(it) == at && !self.has(Flaw::UnseenRestore)) {
-                    next.processes[each] =
-                        Process { floor: next.processes[each].floor, ..Process::default() };
+    fn ledger_steps(&self, state: &State, step: Step) {
+        for &(_, checked) in &state.wire {
+            step(true, "runs a request", &|next| self.run(next, checked));
+        }
+        step(state.floor < state.claimed, "runs a fence", &|next| next.floor += 1);
+        step(state.left.floods > 0 && state.is_book_open, "stamps other keys into the bucket", &|next| {
+            (next.left.floods, next.position) = (next.left.floods - 1, next.position + 1);
+            next.stamps =
+                [0, if self.has(Flaw::NoCatchAll) { 0 } else { state.stamps[0].max(state.stamps[1]) }];
+        });
+        step(state.left.exports > 0, "is exported", &|next| {
+            let file = |it: Gateway| it.file.filter(|_| self.has(Flaw::OldPosition));
+            *next = State {
+                left: Budget { exports: state.left.exports - 1, ..state.left },
+                is_book_open: state.is_book_open,
+                is_in_tree: state.is_in_tree,
+                record: state.record.filter(|_| !self.has(Flaw::BareExport)).map(|_| 0),
+                gateways: state.gateways.map(|it| Gateway { file: file(it), ..Gateway::default() }),
+                uses: state.uses,
+                ..State::default()
+            };
+        });
+        step(state.write.is_some(), "sees the journal's write land", &|next| {
+            next.has_row = true;
+            next.write.take().flatten().into_iter().for_each(|own| next.gateways[own].is_journaled = true);
+        });
+        step(state.has_row && state.uses > 0, "has a gateway delete the row", &|next| next.has_row = false);
+    }
+
+    fn call_steps(&self, state: &State, own: usize, step: Step) {
+        let gateway = state.gateways[own];
+        step(state.left.calls > 0 && !gateway.has_call, "gets the order", &|next| {
+            (next.left.calls, next.gateways[own].has_call) = (next.left.calls - 1, true);
+            next.is_excused |= state.look_up != LookUp::Unbegun;
+        });
+        step(gateway.has_call, "answers 503", &|next| next.gateways[own].has_call = false);
+        if self.looks_up {
+            let may_write = gateway.has_call && !gateway.is_journaled && state.write.is_none();
+            step(may_write, "writes to the journal", &|next| next.write = Some(Some(own)));
+            step(
+                gateway.has_call && (gateway.is_journaled || self.has(Flaw::Early202)),
+                "answers 202",
+                &|next| {
+                    (next.gateways[own].has_call, next.is_promised) = (false, true);
+                },
+            );
+            step(state.has_row, "adopts the row", &|next| next.gateways[own].is_journaled = true);
+        }
+        step(state.left.crashes > 0, "crashes", &|next| {
+            let torn =
+                gateway.file.filter(|_| self.has(Flaw::TornIndex)).map(|(through, _)| (through, false));
+            (next.left.crashes, next.gateways[own]) =
+                (next.left.crashes - 1, Gateway { file: torn, ..Gateway::default() });
+            next.write = state.write.map(|writer| writer.filter(|&it| it != own));
+        });
+    }
+
+    fn signing_steps(&self, state: &State, own: usize, step: Step) {
+        let gateway = state.gateways[own];
+        step(state.left.claims > 0, "claims a block", &|next| {
+            next.gateways[own].won |= 1 << state.claimed;
+            (next.left.claims, next.claimed) = (next.left.claims - 1, next.claimed + 1);
+        });
+        step(self.have_key_files[own], "brings its key file up to date", &|next| {
+            let has_key = state.record.is_some() && !self.has(Flaw::SkipsGap);
+            next.gateways[own].file = Some((state.position, has_key));
+        });
+        let is_wanted = gateway.has_call || gateway.is_journaled;
+        let newest = gateway.won.checked_ilog2().map(|block| block as u8);
+        let Some(block) = newest.or(self.has(Flaw::Unclaimed).then_some(state.claimed)) else { return };
+        match gateway.ready {
+            None if state.left.signs > 0 && (is_wanted || gateway.has_signed) => {
+                let checked = gateway.file.filter(|&(_, has_key)| !has_key).map(|(through, _)| Some(through));
+                for checked in checked.into_iter().chain([None]) {
+                    step(true, "takes a sequence, and looks the key up", &|next| {
+                        next.left.signs -= 1;
+                        next.gateways[own].ready = Some(((block, checked), false));
+                    });
                 }
-            });
+            }
+            None => {}
+            Some((request, false)) => step(true, "sees whether the order is wanted", &|next| {
+                next.gateways[own].ready =
+                    (is_wanted || self.has(Flaw::SignsUnwanted)).then_some((request, true));
+            }),
+            Some(((taken, checked), true)) => step(true, "signs", &|next| {
+                let late = gateway.file.filter(|_| self.has(Flaw::LatePosition)).map(|(through, _)| through);
+                let block = if self.has(Flaw::LateSequence) { block } else { taken };
+                next.wire.insert((block, checked.map(|read| late.unwrap_or(read))));
+                (next.gateways[own].ready, next.gateways[own].has_signed) = (None, true);
+                next.has_row &= !self.has(Flaw::EarlyDelete);
+            }),
+        }
+    }
+
+    fn look_up_steps(&self, state: &State, step: Step) {
+        let gateway = state.gateways[0];
+        let is_free = !state.is_in_tree && !state.is_book_open;
+        let mut go = |can, does, stage| step(can, does, &|next| next.look_up = stage);
+        match state.look_up {
+            LookUp::Unbegun => {
+                let is_empty = !state.has_row && (state.write.is_none() || self.has(Flaw::WriteUnawaited));
+                let passes = is_empty || self.has(Flaw::JournalUnread) || self.has(Flaw::JournalLast);
+                let is_flying = gateway.has_signed || gateway.ready.is_some();
+                step(passes && !is_flying, "begins a look-up", &|next| {
+                    next.look_up = LookUp::Begun(state.floor);
+                    next.is_excused = state.gateways.iter().any(|it| it.has_call);
+                });
+            }
+            LookUp::Begun(floor) => {
+                go(
+                    is_free,
+                    "asks the ledger",
+                    if self.has(Flaw::NoFence) { LookUp::Free } else { LookUp::Asked(floor) },
+                );
+                step(self.have_key_files[0] && !state.is_in_tree, "has a probe run", &|next| {
+                    (next.is_book_open, next.position) = (true, state.position + 1);
+                    next.stamps[0] =
+                        if self.has(Flaw::ProbeOnlyAsks) { state.stamps[0] } else { next.position };
+                    next.look_up = LookUp::Probed(next.position);
+                });
+            }
+            LookUp::Asked(floor) => {
+                let floor = if self.has(Flaw::LateFloor) { state.floor } else { floor };
+                let is_alone = (floor..state.claimed).all(|block| gateway.won >> block & 1 == 1);
+                go(
+                    true,
+                    "reads the window",
+                    if is_alone { LookUp::Free } else { LookUp::Fencing(state.claimed) },
+                );
+            }
+            LookUp::Fencing(end) => {
+                go(state.floor >= end && (is_free || self.has(Flaw::AsksOnce)), "asks again", LookUp::Free);
+            }
+            LookUp::Probed(position) => {
+                let is_free = gateway.file.is_some_and(|(through, has_key)| through >= position && !has_key);
+                go(is_free, "finds no record", LookUp::Free);
+            }
+            LookUp::Free => {
+                go(!(self.has(Flaw::JournalLast) && state.has_row), "answers 404", LookUp::Denied)
+            }
+            LookUp::Denied => {}
         }
     }
 }
@@ -186,34 +318,44 @@ impl Rules for Gateways {
     type State = State;
 
     fn start(&self) -> State {
-        State::default()
+        State { left: self.budget, ..State::default() }
     }
 
     fn moves(&self, state: &State) -> Vec<Move<State>> {
         let mut moves = Vec::new();
-        let mut add = |who, does, change: &dyn Fn(&mut State)| {
-            let mut next = *state;
-            change(&mut next);
-            next.sent = next.sent.map(|sent| Set(sent.0 & !next.used.0));
-            moves.push(Move { who, does, fair: false, next });
-        };
-        for (own, who) in ["the first gateway", "the second gateway"].into_iter().enumerate() {
-            self.steps(state, own, |does, change| add(who, does, change));
-        }
-        for sequence in state.sent[0].each() {
-            add("the ledger", "runs the key's request", &|next| {
-                next.used.add(sequence);
-                next.entries.add(sequence);
+        let mut take = |who, steps: &dyn Fn(Step)| {
+            steps(&mut |can, does, change| {
+                if can {
+                    let mut next = state.clone();
+                    change(&mut next);
+                    next.wire.retain(|&(block, _)| block >= next.floor);
+                    moves.push(Move { who, does, fair: false, next });
+                }
             });
+        };
+        take("the ledger", &|step| self.ledger_steps(state, step));
+        for (own, who) in ["the first gateway", "the second gateway"].into_iter().enumerate() {
+            take(who, &|step| self.call_steps(state, own, step));
+            take(who, &|step| self.signing_steps(state, own, step));
         }
-        for sequence in state.sent[1].each() {
-            add("the ledger", "runs another request", &|next| next.used.add(sequence));
+        if self.looks_up {
+            take("the first gateway", &|step| self.look_up_steps(state, step));
         }
+        // A second use ends the search, and each further one would be a new state.
+        moves.retain(|_| state.uses < 2);
         moves
     }
 
     fn broken(&self, state: &State) -> Option<&'static str> {
-        (state.entries.0.count_ones() > 1).then_some(TWICE)
+        let is_unused = state.uses == 0;
+        [
+            (state.uses > 1, TWICE),
+            (state.look_up == LookUp::Denied && !state.is_excused && !is_unused, DENIED),
+            (state.is_promised && !state.has_row && is_unused, FORGOTTEN),
+            (is_unused && self.is_behind(state, state.position), STUCK),
+        ]
+        .into_iter()
+        .find_map(|(is_broken, promise)| is_broken.then_some(promise))
     }
 
     fn settled(&self, _: &State) -> bool {

@@ -542,19 +542,30 @@ fn check_naming(cases: &mut Cases) {
 }
 
 fn check_gateway(cases: &mut Cases) {
-    use gateway::{Flaw::*, Gateways, TWICE};
-    cases.check("gateway, one store", Gateways { share_a_store: true, flaw: None }, None);
-    cases.check("gateway, two stores", Gateways { share_a_store: false, flaw: None }, None);
-    for (flaw, share_a_store) in [
-        (Untagged, true),
-        (NoFirstFence, true),
-        (UnseenRestore, true),
-        (SignWhileReading, true),
-        (AnyFenceWillDo, false),
-        (ShortFence, false),
-        (AnyFloorWillDo, false),
+    use gateway::{Budget, DENIED, FORGOTTEN, Flaw::*, Gateways, STUCK, TWICE};
+    let look_up = Budget { calls: 1, claims: 3, signs: 2, crashes: 1, ..Budget::default() };
+    let tags = ("permanent tags", look_up, [false; 2], true);
+    let probes = ("a key book's probes", Budget { claims: 1, floods: 1, ..look_up }, [true; 2], true);
+    let a_move = ("a move to a key book", Budget { claims: 2, ..look_up }, [false, true], true);
+    let files =
+        ("key files", Budget { calls: 2, claims: 2, floods: 1, exports: 1, ..look_up }, [true; 2], false);
+    let model =
+        |(_, budget, have_key_files, looks_up), flaw| Gateways { budget, have_key_files, looks_up, flaw };
+    for world in [tags, probes, a_move, files] {
+        cases.check(&format!("gateway, {}", world.0), model(world, None), None);
+    }
+    for (world, failure, flaws) in [
+        (tags, DENIED, &[Unclaimed, NoFence, AsksOnce, LateFloor, LateSequence, SignsUnwanted][..]),
+        (tags, DENIED, &[JournalUnread, JournalLast, WriteUnawaited]),
+        (tags, FORGOTTEN, &[Early202, EarlyDelete]),
+        (probes, DENIED, &[ProbeOnlyAsks]),
+        (probes, STUCK, &[AnyStamp]),
+        (files, TWICE, &[NoStamps, NoCatchAll, TreeUnread, TagsAfterMove, LatePosition]),
+        (files, TWICE, &[SkipsGap, TornIndex, BareExport, OldPosition]),
     ] {
-        cases.check(&format!("gateway/{flaw:?}"), Gateways { share_a_store, flaw: Some(flaw) }, Some(TWICE));
+        for &flaw in flaws {
+            cases.check(&format!("gateway/{flaw:?}"), model(world, Some(flaw)), Some(failure));
+        }
     }
 }
 

@@ -7,12 +7,11 @@ use std::collections::BTreeSet;
 
 use epochal_protocol::{NetworkId, NetworkPrefix};
 
-use crate::counter::{Counter, Run};
+use super::counter::{Counter, Run};
 use crate::error::Error;
 use crate::former_export::FormerExport;
-use crate::signed::Signed;
+use crate::signed::{Signed, is_order};
 use crate::tag::{Tags, digest};
-use crate::trace::is_order;
 
 /// So many are named in an answer. The gateway's log has them all.
 const MAX_TOLD: usize = 8;
@@ -146,7 +145,7 @@ mod tests {
     use epochal_protocol::{ClientId, Sender};
 
     use super::*;
-    use crate::counter::Era;
+    use crate::import::counter::Era;
 
     #[test]
     fn each_export_needs_a_store_of_its_own() {

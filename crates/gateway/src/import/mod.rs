@@ -10,46 +10,52 @@
 //! 5. The [marks](Mark), with [`Mark::Imported`] last. What cannot be imported must first be [given up](losses).
 //!
 //! A request that is sent twice is only a repeat. So a gateway may be killed at any point, and several may import at once.
+//!
+//! At every start, the gateway then brings the [roll] of callers up to date.
 
+mod counter;
 mod losses;
+mod reader;
+mod roll;
 mod source;
+mod strays;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::Client;
-use epochal_protocol::{ClientId, Operation, TagsKept, Time, codec};
+use epochal_protocol::{Sender, TagsKept, codec};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
+use self::counter::Counter;
 use self::losses::Losses;
+use self::reader::Reader;
+use self::roll::Roll;
 use self::source::{Sink, Source};
+use crate::caller::Caller;
 use crate::config::{Config, Place};
-use crate::counter::Counter;
 use crate::error::Error;
 use crate::former_export::FormerExport;
 use crate::ledger::TIMEOUT;
 use crate::outbox::Outbox;
-use crate::past::{Mark, Past, Stage};
-use crate::signed::Draft;
+use crate::owners;
+use crate::past::{Mark, Marks, Past, Stage};
 use crate::store::records::Records;
 use crate::store::transactions::Store;
-use crate::tag::{FAR, Tags, Trailer, digest};
+use crate::tag::{Tags, digest};
 
 const SPACE: &str = "import";
 const RETRY_GAP: Duration = Duration::from_secs(1);
-const READING_POLL: Duration = Duration::from_millis(10);
 
-/// What a store keeps of its last import, so that a start with the same settings asks the ledger nothing.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+/// What a store keeps of its last import, so that a later start need not ask the ledger again.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Record {
-    past: Past,
-    /// The ids of the callers whose marks were asked for.
-    callers: BTreeSet<String>,
+    marks: Marks,
+    roll: Roll,
     /// The [names](name_of) of the former stores.
     former_stores: BTreeSet<[u8; 32]>,
 }
@@ -70,24 +76,29 @@ pub struct Importer {
     former_stores: Vec<([u8; 32], Source)>,
     former_exports: Vec<FormerExport>,
     give_up_keys: Option<String>,
+    /// The ids that must be on the roll.
+    owners: BTreeSet<String>,
+    /// Those of the present callers, and of the retired ones.
+    accounted_for: BTreeSet<String>,
     /// Whether it begins before any call needs it.
     is_eager: bool,
-    /// Whether the gateway also fences before any call needs that.
-    recovers_at_start: bool,
     /// The marks that the ledger had when this process first asked.
-    found: Option<Past>,
+    found: Option<Marks>,
 }
 
 impl Importer {
-    /// It fails if a former store that is still needed cannot be opened.
+    /// Raises the store's format. It fails if a former store that is still needed cannot be opened.
     pub async fn open(
         config: &Config,
-        id: ClientId,
+        callers: &[Caller],
         (store, records): (&Store, &Records),
         outbox: Arc<Outbox>,
         client: Client,
     ) -> anyhow::Result<Self> {
+        Counter::migrate(store).await?;
+        let owners = owners::enrol(store, callers).await?;
         let (tags, record, mut former_stores) = (outbox.tags(), Record::read(store).await?, Vec::new());
+        let Sender::Client(id) = tags.sender else { unreachable!("a gateway signs as a client") };
         for place in &config.former_stores {
             if record.as_ref().is_none_or(|record| !record.former_stores.contains(&name_of(place))) {
                 let opened = Store::open_former(place, tags.network, id).await;
@@ -101,9 +112,9 @@ impl Importer {
         let has_a_past = Counter::read(store).await?.has_old_orders
             || !former_stores.is_empty()
             || tags.network.predecessor().is_some();
-        let takes_orders = config.callers.iter().any(|caller| !caller.read_only);
-        let recovers_at_start = takes_orders && !config.shares_client;
-        outbox.gate.is_recovering.store(recovers_at_start, Relaxed);
+        let present = callers.iter().map(|caller| caller.id().to_owned());
+        let is_eager = (has_a_past || !config.shares_client) && callers.iter().any(|it| !it.is_read_only());
+        outbox.gate.stage.send_replace(if is_eager { Stage::Running } else { Stage::Idle });
         Ok(Self {
             outbox,
             client,
@@ -112,32 +123,37 @@ impl Importer {
             former_stores,
             former_exports,
             give_up_keys: config.give_up_keys.clone(),
-            is_eager: recovers_at_start || has_a_past && takes_orders,
-            recovers_at_start,
+            owners,
+            accounted_for: present.chain(config.retired_callers.iter().cloned()).collect(),
+            is_eager,
             found: None,
         })
     }
 
-    /// Returns once the outbox takes orders.
-    pub async fn run(mut self) {
-        self.import().await;
-        if self.recovers_at_start {
-            // A fence would void what is pending, which would then be signed again.
-            _ = self.outbox.send_pending_once().await;
-            while self.outbox.get_ready().await.is_err() {
+    /// It ends, and so stops the gateway, only if the store goes back to an earlier format. Only a start migrates that.
+    pub async fn run(self) {
+        let store = self.own.store.clone();
+        let watch = async {
+            while Counter::is_of_an_old_format(&store).await != Ok(true) {
                 sleep(RETRY_GAP).await;
             }
-            self.outbox.gate.is_recovering.store(false, Relaxed);
+            tracing::error!(
+                "the store has gone back to an earlier format, so start the gateway again to migrate it"
+            );
+        };
+        tokio::select! {
+            () = watch => {}
+            () = async { self.open_gate().await; std::future::pending().await } => {}
         }
     }
 
-    async fn import(&mut self) {
+    async fn open_gate(mut self) {
         let (outbox, mut told) = (self.outbox.clone(), String::new());
         loop {
             match self.attempt().await {
                 Ok(past) => return drop(outbox.gate.stage.send_replace(Stage::Done(Arc::new(past)))),
                 Err(error) => {
-                    let why = if let Error::Unavailable(why) = error { why } else { error.to_string() };
+                    let why = error.into_reason();
                     if why != told {
                         tracing::warn!("the gateway takes no orders yet: {why}");
                         told.clone_from(&why);
@@ -150,15 +166,10 @@ impl Importer {
     }
 
     async fn attempt(&mut self) -> Result<Past, Error> {
-        let (outbox, record) = (self.outbox.clone(), Record::read(&self.own.store).await?);
-        let callers = BTreeSet::from_iter(outbox.owners.present.iter().cloned());
-        if let Some(record) = &record
-            && record.callers.is_superset(&callers)
-            && self.former_stores.iter().all(|(name, _)| record.former_stores.contains(name))
-        {
-            return Ok(record.past.clone());
+        let (outbox, stored) = (self.outbox.clone(), Record::read(&self.own.store).await?);
+        if stored.is_none() {
+            self.check_version().await?;
         }
-        self.check_version().await?;
         if !self.is_eager {
             outbox.gate.stage.send_replace(Stage::Idle);
             outbox.gate.wanted.notified().await;
@@ -166,25 +177,44 @@ impl Importer {
         }
         outbox.gate.stage.send_replace(Stage::Running);
 
-        let found = self.found(&callers).await?;
-        let is_first = !found.has(&Mark::Imported);
-        let has_old_orders = record.is_none() && Counter::read(&self.own.store).await?.has_old_orders;
-        let mut past = self.import_keys(is_first, has_old_orders).await?;
-        let counter = Counter::read(&self.own.store).await?;
-        if counter.unread.is_empty() && !counter.has_strays && outbox.owners.departed.is_empty() {
-            past.0.extend(callers.iter().cloned().map(Mark::Caller));
+        let has_old_orders = Counter::read(&self.own.store).await?.has_old_orders;
+        let mut record = stored.clone().unwrap_or_default();
+        if stored.is_none() || self.former_stores.iter().any(|(name, _)| !record.former_stores.contains(name))
+        {
+            record.marks = self.import(stored.is_none() && has_old_orders).await?;
+            record.former_stores.extend(self.former_stores.iter().map(|(name, _)| name));
         }
-        try_join_all(past.0.difference(&found.0).map(|mark| self.make(mark))).await?;
-        if is_first {
-            self.make(&Mark::Imported).await?;
+        roll::complete(&outbox, &self.client, &mut record.roll, &self.owners).await?;
+        if stored.as_ref() != Some(&record) {
+            self.records.put(&[], codec::encode(&record)).await?;
         }
-        tracing::info!("the ledger keeps all of this client's keys");
-        past.0.extend(found.0.into_iter().chain([Mark::Imported]));
+        let known = BTreeSet::from_iter(record.roll.into_iter().flatten());
+        let departed = Vec::from_iter(known.difference(&self.accounted_for).cloned());
+        if !departed.is_empty() {
+            tracing::warn!(
+                "each order first asks the ledger whether one of the former callers {departed:?} has used its key, which takes an \
+                 entry; name those whose keys no caller repeats in `retired_callers`"
+            );
+        }
+        Ok(Past { marks: record.marks, departed, has_old_orders })
+    }
 
-        let mut former_stores = record.unwrap_or_default().former_stores;
-        former_stores.extend(self.former_stores.iter().map(|(name, _)| name));
-        let record = Record { past, callers, former_stores };
-        self.records.put(&[], codec::encode(&record)).await.map(|()| record.past)
+    /// Takes every step, and returns the marks that the ledger then has.
+    async fn import(&mut self, has_old_orders: bool) -> Result<Marks, Error> {
+        let (outbox, found) = (self.outbox.clone(), self.found().await?);
+        let is_first = !found.contains(&Mark::Imported);
+        let mut marks = self.import_keys(is_first, has_old_orders).await?;
+        if marks.remove(&Mark::OwnEndings) {
+            outbox.announce_own_endings().await?;
+        }
+        try_join_all(marks.difference(&found).map(|mark| outbox.make(mark))).await?;
+        if is_first {
+            outbox.make(&Mark::Imported).await?;
+        }
+        self.own.forget_pending().await?;
+        tracing::info!("the ledger keeps all of this client's keys");
+        marks.extend(found.into_iter().chain([Mark::Imported]));
+        Ok(marks)
     }
 
     async fn check_version(&self) -> Result<(), Error> {
@@ -196,57 +226,47 @@ impl Importer {
         Ok(())
     }
 
-    /// The marks that the ledger has. Asking for them takes the fence.
-    async fn found(&mut self, callers: &BTreeSet<String>) -> Result<Past, Error> {
+    /// The marks that the ledger has.
+    async fn found(&mut self) -> Result<Marks, Error> {
         if let Some(found) = &self.found {
             return Ok(found.clone());
         }
-        self.outbox.send_pending_once().await?;
+        self.own.send_pending_once(&self.client).await?;
         let ask = async |mark: Mark| Ok::<_, Error>(self.outbox.ask(mark.tag()).await?.map(|_| mark));
         // Whoever made this one had made the others, so it is asked for first.
         let [imported, others @ ..] = Mark::GENERAL;
         let imported = ask(imported).await?;
-        let others = others.into_iter().chain(callers.iter().cloned().map(Mark::Caller));
         let found = try_join_all(others.map(ask)).await?.into_iter().chain([imported]).flatten().collect();
-        Ok(self.found.insert(Past(found)).clone())
+        Ok(self.found.insert(found).clone())
     }
 
-    async fn make(&self, mark: &Mark) -> Result<(), Error> {
-        let trailer = Trailer { deadline: Time(FAR), tag: mark.tag() };
-        self.outbox.run_errand(Draft::plain(Operation::Void, Some(trailer))).await.map(drop)
-    }
-
-    /// Takes the first two steps. A store that goes back under them hides old keys, and then fences, so any fence has them taken again.
-    async fn import_own(&self, sink: &Sink<'_>) -> Result<(Losses, Past), Error> {
+    /// Takes the first two steps. A store that goes back under them hides old keys, so they are taken again if its counter changes.
+    async fn import_own(&self, sink: &Sink<'_>) -> Result<(Losses, Marks), Error> {
+        let (store, fence) = (&self.own.store, self.outbox.first_fence().await?);
+        let reader =
+            Reader { store: store.clone(), client: self.client.clone(), sender: self.own.tags.sender };
         loop {
-            self.outbox.get_ready().await?;
-            let before = loop {
-                match Counter::read(&self.own.store).await? {
-                    counter if counter.run_to_read().is_none() => break counter,
-                    _ => sleep(READING_POLL).await,
-                }
-            };
-            let (mut losses, mut past) = (Losses::default(), Past::default());
+            Counter::pass(store, fence).await?;
+            let before = reader.read_all().await?;
+            let (mut losses, mut marks) = (Losses::default(), Marks::new());
             losses.add_missing(&before.unread);
-            let pending = self.own.import_orders(sink, &self.client).await?;
-            self.own.import_strays(sink, &mut losses, &mut past).await?;
-            self.outbox.get_ready().await?;
-            let after = Counter::read(&self.own.store).await?;
-            if (after.past_fence, after.unread) == (before.past_fence, before.unread) {
+            let pending = self.own.import_orders(sink, &self.client, &mut marks).await?;
+            self.own.import_strays(sink, &mut losses, &mut marks).await?;
+            if before.next > fence && Counter::read(store).await? == before {
                 self.own.import_unsettled(sink, pending, &losses).await?;
-                return Ok((losses, past));
+                return Ok((losses, marks));
             }
         }
     }
 
     /// Takes the first four steps, and returns the marks that they call for.
-    async fn import_keys(&self, is_first: bool, has_old_orders: bool) -> Result<Past, Error> {
+    async fn import_keys(&self, is_first: bool, has_old_orders: bool) -> Result<Marks, Error> {
         let sink = Sink { outbox: &self.outbox, store: &self.own.store };
-        let (mut losses, mut past) =
+        let (mut losses, mut marks) =
             if is_first || has_old_orders { self.import_own(&sink).await? } else { Default::default() };
         let (mut sources, mut reached) = (vec![&self.own], BTreeMap::new());
         for (_, former) in &self.former_stores {
-            past.0.insert(Mark::FormerStores);
+            marks.insert(Mark::FormerStores);
             // A store that has finished its own import has nothing to add to an export that carried the mark.
             let has_imported = Record::read(&former.store).await?.is_some();
             if is_first || !has_imported {
@@ -255,8 +275,8 @@ impl Importer {
                 // No order without a tag comes after an import.
                 let furthest = reached.entry(former.tags.network).or_insert(0);
                 *furthest = if has_imported { u64::MAX } else { counter.next.max(*furthest) };
-                former.import_orders(&sink, &self.client).await?;
-                former.import_strays(&sink, &mut losses, &mut past).await?;
+                former.import_orders(&sink, &self.client, &mut marks).await?;
+                former.import_strays(&sink, &mut losses, &mut marks).await?;
                 sources.push(former);
             }
         }
@@ -267,12 +287,12 @@ impl Importer {
             for (network, next) in reached.into_iter().filter(|&(_, next)| next < u64::MAX) {
                 losses.add_lag(network, next, &self.former_exports);
             }
-            past.0.extend(losses.has_keyless_orders().then_some(Mark::Keyless));
+            marks.extend(losses.has_keyless_orders().then_some(Mark::Keyless));
             let known = Vec::from_iter(self.former_stores.iter().map(|(_, former)| former.tags.network));
             losses.add_networks(self.own.tags.network, &known);
             losses.demand_consent(self.own.tags, self.give_up_keys.as_deref())?;
         }
-        Ok(past)
+        Ok(marks)
     }
 }
 

@@ -1,29 +1,33 @@
 //! Reads the old keys out of one store, and sends the request that gives each its tag.
 
+use std::time::Duration;
+
 use epochal_client::Client;
 use epochal_iso20022::Uetr;
-use epochal_protocol::{KeyTag, Operation, codec};
-use futures_util::future::try_join_all;
+use epochal_protocol::{KeyTag, Operation, Reference, codec};
+use futures_util::future::{join_all, try_join_all};
 
 use super::losses::Losses;
+use super::strays;
 use crate::error::Error;
 use crate::first::Origin;
 use crate::iso::rejections;
 use crate::ledger::receipt_unless_missing;
 use crate::order::{Kind, State};
 use crate::outbox::Outbox;
-use crate::past::{Mark, Past};
-use crate::signed::{Draft, Signed, request_of};
+use crate::past::{Mark, Marks};
+use crate::signed::{Draft, Keyed, Signed, request_of, transfer_of};
 use crate::store::keys::{Key, Lock, Table, Value, under};
 use crate::store::records::Records;
 use crate::store::transactions::Store;
 use crate::tag::{ACCEPTANCES, Purpose, SHARED, Tag, Tags, Trailer, parts_of, place_of, tag_of_reference};
-use crate::trace::{Trace, own_reference, transfer_of};
 
 /// The most rows that are read, and requests that are on their way, at once.
 const PAGE: usize = 1024;
+const MAX_SENT_ONCE: usize = 4096;
+const SENDING_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A request that gives the ledger one tag. It has a place if the store has no other row that tells of its key.
+/// A request that gives the ledger one tag. If it has a place, it gives way to an order that the store has there.
 struct Import(Option<Key>, Draft);
 
 /// Sends imports, and records them in the gateway's own store.
@@ -41,15 +45,15 @@ impl Sink<'_> {
         let new = imports.into_iter().zip(known).filter(|(_, known)| known.is_none());
         let send = async |import: Import| {
             let row = row(&import);
-            match import {
-                Import(Some(place), draft) => self.outbox.place_for_import(place, draft).await?,
-                Import(None, draft) => drop(self.outbox.run_errand(draft).await?),
+            let Import(place, draft) = import;
+            if self.store.get_many(Vec::from_iter(place)).await?.iter().all(Option::is_none) {
+                self.outbox.run_errand(&draft).await?;
             }
             Ok::<_, Error>((row, Some(Vec::new())))
         };
         match try_join_all(new.map(|(import, _)| send(import))).await? {
             rows if rows.is_empty() => Ok(()),
-            rows => self.store.begin(Lock::Outcomes).await?.commit(rows.into_iter().collect()).await,
+            rows => self.store.begin(Lock::Progress).await?.commit(rows.into_iter().collect()).await,
         }
     }
 }
@@ -99,7 +103,12 @@ impl Source {
     }
 
     /// Imports the orders that have outcomes, and returns the others.
-    pub async fn import_orders(&self, sink: &Sink<'_>, client: &Client) -> Result<Vec<Unsettled>, Error> {
+    pub async fn import_orders(
+        &self,
+        sink: &Sink<'_>,
+        client: &Client,
+        marks: &mut Marks,
+    ) -> Result<Vec<Unsettled>, Error> {
         let (mut after, mut unsettled) = (None, Vec::new());
         while let Some(rows) = self.page(Table::Orders, &mut after).await? {
             let mut imports = Vec::new();
@@ -107,6 +116,11 @@ impl Source {
                 try_join_all(rows.into_iter().map(|row| self.read_order(row, client))).await?
             {
                 let Some(tag) = self.tags.at(&place) else { continue };
+                if let Ok(signed) | Err(Fate::Lost(signed)) = &read
+                    && parts_of(&place).is_some_and(|(owner, _)| !owner.is_empty())
+                {
+                    marks.extend(may_end_a_key(signed));
+                }
                 match read {
                     Ok(signed) if signed.request.tag().is_some() => {}
                     Ok(signed) => imports.extend(self.for_order(&place, tag, &signed)),
@@ -184,9 +198,8 @@ impl Source {
         &self,
         sink: &Sink<'_>,
         losses: &mut Losses,
-        past: &mut Past,
+        marks: &mut Marks,
     ) -> Result<(), Error> {
-        let by_tag = &Trace::Tag([0; _]).key()[..2];
         // The gateway's own store has read those of format 1 again.
         for table in [Table::Strays].into_iter().chain(self.is_former.then_some(Table::OldStrays)) {
             let mut after = None;
@@ -196,21 +209,19 @@ impl Source {
                 for (row, stored) in rows.iter().filter(|(_, stored)| stored.len() > size_of::<u64>()) {
                     let stray = match table {
                         Table::Strays => codec::decode(stored)?,
-                        _ => codec::decode(stored).map(|(request, state)| Signed {
-                            terms: None,
-                            request,
-                            state,
-                        })?,
+                        _ => {
+                            codec::decode(stored).map(|(request, state)| Signed::new(None, request, state))?
+                        }
                     };
-                    if !row.starts_with(by_tag) {
+                    if !strays::has_nonce(row) {
                         losses.add_keyless(&stray, self.is_former.then_some(self.tags.network));
                         let reference = own_reference(&stray.request.operation());
-                        past.0.extend(reference.map(|_| Mark::References));
+                        marks.extend(reference.map(|_| Mark::References));
                         let tags =
                             reference.map(tag_of_reference).into_iter().chain(self.tag_of_uetr(&stray));
                         imports.extend(tags.map(|tag| self.pointer(tag, &stray)));
                     } else if stray.request.tag().is_none() {
-                        imports.extend(self.for_nonce(&stray, past));
+                        imports.extend(self.for_nonce(&stray, marks));
                     }
                 }
                 sink.send(imports).await?;
@@ -233,11 +244,12 @@ impl Source {
     }
 
     /// The imports for a request of release 486dc0ef.
-    fn for_nonce(&self, stray: &Signed, past: &mut Past) -> Vec<Import> {
+    fn for_nonce(&self, stray: &Signed, marks: &mut Marks) -> Vec<Import> {
         let ((whole, short), operation) = (Trailer::old_tags(&stray.request), stray.request.operation());
         // A call-off shows its whole tag, and an order that was late from the start has paid nothing.
         let short = short.filter(|_| whole.is_none());
-        past.0.extend(short.map(|_| Mark::ShortTags));
+        marks.extend(short.map(|_| Mark::ShortTags));
+        marks.extend(may_end_a_key(stray));
         // Its key may have been made from a hold's number.
         let may_be_by_hold = matches!(operation, Operation::Reject { .. } | Operation::Message { .. });
         let local = whole.filter(|_| may_be_by_hold && !self.is_former).map(|tag| self.tags.localise(tag));
@@ -251,7 +263,7 @@ impl Source {
         imports
     }
 
-    /// Ends the keys of the orders that must not be signed again. The outbox sends the others with their tags.
+    /// Ends the keys of the orders that must not be signed again, and gives the others to the journal.
     pub async fn import_unsettled(
         &self,
         sink: &Sink<'_>,
@@ -260,7 +272,7 @@ impl Source {
     ) -> Result<(), Error> {
         for some in unsettled.chunks(PAGE) {
             let rows = some.iter().map(|it| Table::Undecided.key(&[&it.place])).collect();
-            let mut imports = Vec::new();
+            let (mut imports, mut lost) = (Vec::new(), Vec::new());
             for (Unsettled { place, fate }, undecided) in some.iter().zip(self.store.get_many(rows).await?) {
                 let (owner, key) = parts_of(place).expect("it has a tag");
                 let tag = self.tags.of(owner, key);
@@ -273,12 +285,40 @@ impl Source {
                     Fate::Lost(signed) => {
                         let shows_its_key = tag.purpose_of(&signed.request).is_some();
                         let is_unsure = undecided.is_some() || losses.may_follow(signed, shows_its_key);
-                        imports.extend(is_unsure.then(|| unsure(signed.sequence())));
+                        if is_unsure {
+                            imports.push(unsure(signed.sequence()));
+                        } else {
+                            lost.push((Keyed { place: place.clone(), tag }, signed.clone()));
+                        }
                     }
                     Fate::Unknown(sequence) => imports.push(unsure(*sequence)),
                 }
             }
             sink.send(imports).await?;
+            try_join_all(lost.iter().map(|(key, signed)| sink.outbox.journal_old(key, signed.clone())))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Sends the requests that were left pending once, as they are, before a fence voids them.
+    pub async fn send_pending_once(&self, client: &Client) -> Result<(), Error> {
+        let rows = self.store.scan(under(Table::Pending.key(&[]), None), MAX_SENT_ONCE).await?;
+        let stored = self.store.get_many(rows.into_iter().map(|(_, key)| key).collect()).await?;
+        let pending =
+            Vec::from_iter(stored.iter().flatten().flat_map(|bytes| codec::decode::<Signed>(bytes)));
+        join_all(pending.iter().map(|signed| client.submit(&signed.request, SENDING_TIMEOUT))).await;
+        Ok(())
+    }
+
+    /// Deletes the list of those requests.
+    pub async fn forget_pending(&self) -> Result<(), Error> {
+        while let Some(rows) = self.page(Table::Pending, &mut None).await? {
+            self.store
+                .begin(Lock::Progress)
+                .await?
+                .commit(rows.into_iter().map(|(key, _)| (key, None)).collect())
+                .await?;
         }
         Ok(())
     }
@@ -298,4 +338,15 @@ impl Source {
 
 fn call_off(tag: Tag, order: &Signed) -> Draft {
     order.draft(Some(tag.trailer(Purpose::CallOff)))
+}
+
+/// The mark that a request calls for if its key may be a caller's own.
+fn may_end_a_key(signed: &Signed) -> Option<Mark> {
+    (signed.request.operation() == Operation::Void && signed.request.nonce().is_some())
+        .then_some(Mark::OwnEndings)
+}
+
+/// An operation's reference, unless it is a return, which has that of the payment that it returns.
+fn own_reference(operation: &Operation) -> Option<Reference> {
+    transfer_of(operation).filter(|(kind, _)| *kind != Kind::Return).map(|(_, transfer)| transfer.reference)
 }

@@ -13,8 +13,8 @@ use crate::order::{self, Action, Money};
 impl Sender {
     pub async fn pay_back(&self, message: Transaction, ids: Ids) -> Result<Status, Stop> {
         let key = return_key(message.uetr(), message.text("RtrId"));
-        // This waits for the fence, so a return that another signer had under way is in the log when that is searched.
-        let earlier = self.desk.gateway.status(&self.desk.caller, &key, self.wait()).await;
+        // This waits for the import, so a return that an earlier release had under way is in the log when that is searched.
+        let earlier = self.desk.gateway.peek(&self.desk.caller, &key, self.wait()).await;
         let is_under_way = matches!(&earlier, Ok(Some(order)) if order.state == order::State::Pending);
         match earlier {
             // An earlier release may have paid just this return.
@@ -58,7 +58,6 @@ impl Sender {
 
     async fn order_return(&self, key: &str, message: &Transaction) -> Result<order::State, Stop> {
         let desk = &self.desk;
-        self.check_not_rejected(key).await?;
         desk.gateway.ledger().directory_through(desk.gateway.ledger().client().seen()).await?;
         let payment = self.choose(message, self.candidates(message, Side::Payee).await?).await?;
         let Some(settled) = payment.acceptance() else {

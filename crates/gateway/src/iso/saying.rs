@@ -186,7 +186,7 @@ impl Sender {
     ) -> Result<Option<Stamp>, Error> {
         let (desk, details) = (&self.desk, order.details.as_deref().unwrap_or_default());
         let key = format!("iso20022/say/{}", blake3::hash(details));
-        match desk.gateway.status(&desk.caller, &key, self.wait()).await?.map(|status| status.state) {
+        match desk.gateway.peek(&desk.caller, &key, self.wait()).await?.map(|status| status.state) {
             Some(order::State::Done(logged)) => return Ok(Some(line(logged))),
             Some(order::State::Pending) => return Err(Error::Unavailable("it is being sent".into())),
             _ => {}

@@ -124,11 +124,6 @@ impl Sender {
         }
     }
 
-    /// Fails if this key was rejected for this caller alone, which an order under it would not meet.
-    pub async fn check_not_rejected(&self, key: &str) -> Result<(), Stop> {
-        self.rejected_alone(key).await?.map_or(Ok(()), |flaw| Err(flaw.into()))
-    }
-
     async fn rejected_alone(&self, key: &str) -> Result<Option<Flaw>, Error> {
         let Desk { gateway, caller, .. } = &self.desk;
         Ok(Box::pin(gateway.ending(caller, callers_own(key), self.wait())).await?.map(rejected_before))

@@ -92,7 +92,6 @@ impl Sender {
         }
         let key = payment_key(uetr);
         let sent = async {
-            self.check_not_rejected(&key).await?;
             let order = match self.hold_for(&mut message).await {
                 Err(Stop::Flaw(_)) => {
                     desk.gateway.refresh_directory().await?;

@@ -205,7 +205,7 @@ impl Answer {
             true => Some(views::receipt(&Box::pin(gateway.receipt(&status)).await?)),
             false => None,
         };
-        let (Status { key, kind, transfer, currency, request, state, delay }, hold) =
+        let (Status { key, kind, transfer, currency, request, index, state, delay }, hold) =
             (status, logged.and_then(|it| it.hold));
         let amount = gateway.ledger().currency(currency).await?.format(transfer.amount.into());
         let order = |status, message| Order {
@@ -234,7 +234,7 @@ impl Answer {
                 Self::Pending(order(OrderStatus::Pending, Some(format!("{message}{cause}"))))
             }
             Done(logged) => {
-                let id = Some(PaymentId { position: logged.position, index: 0 }.to_string());
+                let id = Some(PaymentId { position: logged.position, index }.to_string());
                 Self::Done(Order { id, ..order(OrderStatus::Done, None) })
             }
             Refused(_, why) => Self::Failed(Order {

@@ -1,139 +1,117 @@
-//! Gives each idempotency key one stored request, for all the gateways on a store, and sends that until the key has an outcome.
+//! Sends each key's order until the key has an outcome. The gateways of one client share no lock, and wait for no store.
 //!
-//! The ledger runs only the first request with a key's [tag](crate::tag), so no fault of a store pays a key twice. The store keeps
-//! an order until it has an outcome, and answers repeats without an entry. These rules keep it in step with the log:
+//! The ledger runs only the first request with a key's [tag](crate::tag), so an order is simply signed and sent, and a repeat leads to
+//! that first request. The rest keeps the two answers that are no outcomes true. `spec/handover/src/gateway.rs` models it:
 //!
-//! - An order is looked up, signed and stored under one lock, and a request is sent only once the store has it.
-//! - A stored request is replaced only once its sequence is proved to be used or voided.
-//! - Nothing is signed while a request that the store lacks may be on its way, as [`Recovery`] tells.
-//! - No key is signed for, or called free, until the keys from before there were tags have theirs, as the [`Gate`] tells.
+//! - **202.** An order is called pending only once the [journal] has it. Every gateway on the store then sends it.
+//! - **404.** A key is called free only after the journal has been read, and a [probe](finding) has then stopped every request that
+//!   was on its way. An order that is not in the journal is signed only while a call waits for it.
 //!
-//! The sequences come from the store, in the same transaction, so a crash leaves no gap. Whichever gateway is up sends what is pending.
+//! | Module | Owns |
+//! |---|---|
+//! | `blocks`, `claims` | the sequences that this process may sign under, and fences |
+//! | `flight` | the orders in memory, and the calls that wait for them |
+//! | `vetting`, `sending` | what is asked before an order is signed, and signing and sending it |
+//! | `journal`, `adopting` | the pending orders in the store |
+//! | `finding` | look-ups |
 
+mod adopting;
+mod blocks;
+mod claims;
+mod finding;
+mod flight;
+mod journal;
 mod sending;
-mod signing;
-mod sweeping;
+mod vetting;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use epochal_client::{Client, SigningKey};
-use epochal_protocol::{KeyTag, Operation, PublicKey, Request, Sender, Signature, codec};
-use futures_util::future::try_join_all;
+use epochal_client::Client;
+use epochal_protocol::{Operation, Sender, Time};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::caller::Caller;
-use crate::counter::Counter;
+use self::claims::Claims;
+pub use self::finding::Certainty;
+use self::flight::{End, Flight, Flights, Seat};
+use self::journal::Journal;
 use crate::error::Error;
-use crate::history::Finding;
 use crate::ledger::TIMEOUT;
 use crate::metrics::Metrics;
-use crate::owners::Owners;
-use crate::past::{Gate, Past};
-use crate::reader::Reader;
-use crate::recovery::Recovery;
-use crate::signed::{Draft, Signed};
+use crate::order::State;
+use crate::past::{Gate, Mark};
+use crate::signed::{Draft, Keyed, Signed};
 use crate::signer::Signer;
-use crate::store::keys::{Key, Table};
 use crate::store::transactions::Store;
-use crate::tag::{Tags, Trailer, parts_of, random};
+use crate::tag::{FAR, Tags, Trailer};
 
-/// The most orders in one commit.
-const MAX_BATCH: usize = 1024;
-/// How often a call looks whether the store has read the client's past.
-const READING_POLL: Duration = Duration::from_millis(20);
+/// How long past its wait a call lets its order get a sequence, so that a 202 names one that `epochal void` can take.
+const SEQUENCE_GRACE: Duration = Duration::from_secs(1);
+const KEY_POLL: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Default)]
-struct Placing {
-    key: Key,
-    /// Without one, the key is only looked up.
-    draft: Option<Draft>,
-    /// The request that has lost its sequence.
-    lost: Option<Box<Signed>>,
-    /// Whether the draft is only held against the history, and not signed.
-    is_trial: bool,
-    /// It is `None` for what needs no word from the ledger, or has had it.
-    past: Option<Arc<Past>>,
-    /// The question by which the ledger has shown that the key is used.
-    answered: Option<Box<Signed>>,
+/// A key's request when a call's wait ends.
+pub struct Standing {
+    pub signed: Signed,
+    /// Why it is still pending, if the gateway has been told.
+    pub delay: Option<String>,
 }
 
-/// The entry that a stored request has got.
-struct Settled {
-    key: Key,
-    sequence: u64,
-    /// What the key's row becomes. An errand's is deleted.
-    row: Option<Signed>,
+impl From<Signed> for Standing {
+    fn from(signed: Signed) -> Self {
+        Self { signed, delay: None }
+    }
 }
-
-type Placed = Result<Signed, Error>;
-type Found = Result<Option<Signed>, Error>;
-type Reply = oneshot::Sender<Result<Finding, Error>>;
 
 pub struct Outbox {
     store: Store,
     client: Client,
     signer: Signer,
-    pub owners: Owners,
     pub gate: Gate,
+    claims: Arc<Claims>,
+    flights: Flights,
+    journal: Journal,
     metrics: Arc<Metrics>,
-    placings: mpsc::Sender<(Placing, Reply)>,
-    outcomes: mpsc::Sender<Settled>,
-    recovery: Recovery,
-    /// The most orders in the next group. In a module it follows how long the last signatures took.
-    group_limit: AtomicUsize,
-    /// Why no order can be signed. The sweep keeps trying, so this ends even if no caller comes.
-    hindrance: Mutex<Option<String>>,
-    /// The sequence of a pending request that the validators turn down, and why, such as a quota of tags that is used up.
-    declined: Mutex<Option<(u64, String)>>,
+    /// When the validators last turned down a sound request, and why, such as a quota of tags that is used up.
+    declined: Mutex<Option<(Instant, String)>>,
     /// Whether the ledger last showed another key for the client, or none.
     has_wrong_key: AtomicBool,
+    /// It is set once every gateway of the client heeds [`Mark::OwnEndings`].
+    own_endings: OnceCell<()>,
 }
 
 impl Outbox {
     pub async fn start(
         store: Store,
         client: Client,
-        (sender, key): (Sender, SigningKey),
-        callers: &[Caller],
+        signer: Signer,
         metrics: Arc<Metrics>,
         tasks: &mut JoinSet<()>,
-    ) -> anyhow::Result<Arc<Self>> {
-        Counter::migrate(&store).await?;
-        let owners = Owners::enrol(&store, callers).await?;
-        let ((placings, unsigned), (outcomes, unwritten)) =
-            (mpsc::channel(MAX_BATCH), mpsc::channel(64 * MAX_BATCH));
-        let group_limit = if matches!(key, SigningKey::Local(_)) { MAX_BATCH } else { 1 }.into();
-        let signer = Signer { network: client.network().id(), sender, key };
-        let recovery = Recovery::new(store.clone(), client.clone(), signer.clone(), metrics.clone());
-        let reader = Reader {
-            store: store.clone(),
-            client: client.clone(),
-            signer: signer.clone(),
-            metrics: metrics.clone(),
-        };
-        tasks.spawn(reader.run(recovery.fenced.clone()));
+    ) -> Result<Arc<Self>, Error> {
+        // Only a shared store's gateway expects siblings, whose orders a fence would hold up.
+        let claims =
+            Arc::new(Claims::new(client.clone(), signer.clone(), metrics.clone(), !store.is_shared()));
+        let (journal, writer) = Journal::new(store.clone());
         let outbox = Arc::new(Self {
             store,
             client,
             signer,
-            owners,
             gate: Gate::default(),
+            claims: claims.clone(),
+            flights: Flights::default(),
+            journal,
             metrics,
-            placings,
-            outcomes,
-            recovery,
-            group_limit,
-            hindrance: Mutex::default(),
             declined: Mutex::default(),
             has_wrong_key: false.into(),
+            own_endings: OnceCell::new(),
         });
-        tasks.spawn(outbox.clone().sign_in_groups(unsigned));
-        tasks.spawn(outbox.clone().write_outcomes(unwritten));
+        // A repeat must meet its pending order, or it would pass a void of that order's sequence.
+        outbox.adopt_page(&mut None, Duration::ZERO).await?;
+        tasks.spawn(claims.keep());
+        tasks.spawn(writer);
         tasks.spawn(outbox.clone().sweep());
         tasks.spawn(outbox.clone().watch_key());
         Ok(outbox)
@@ -148,139 +126,130 @@ impl Outbox {
     }
 
     pub fn hindrance(&self) -> Option<String> {
-        let wrong_key = || {
-            self.has_wrong_key.load(Relaxed).then(|| "the client's key has been replaced or revoked".into())
-        };
-        let own = self.hindrance.lock().clone().or_else(|| self.declined.lock().clone().map(|(_, why)| why));
-        own.or_else(wrong_key).or_else(|| self.gate.hindrance())
-    }
-
-    /// Whether the store has signed every order that the ledger knows, so that none of its pending ones can be a repeat.
-    pub async fn has_signed_all(&self) -> Result<bool, Error> {
-        let counter = Counter::read(&self.store).await?;
-        let is_all_here = self.gate.past().is_some_and(|past| !past.is_partly_elsewhere(self.tags()));
-        Ok(is_all_here && counter.unread.is_empty() && !counter.has_strays)
-    }
-
-    pub async fn stored(&self, key: &Key) -> Found {
-        match self.store.get(key.clone()).await? {
-            Some(bytes) => self.resolve(key, codec::decode(&bytes)?).await.map(Some),
-            None => Ok(None),
+        if self.has_wrong_key.load(Relaxed) {
+            return Some("the client's key has been replaced or revoked".into());
         }
+        // An order that is turned down is sent again at least this often.
+        let declined = self.declined.lock().clone().filter(|(at, _)| at.elapsed() < 2 * TIMEOUT);
+        declined.map(|(_, why)| why).or_else(|| self.gate.hindrance()).or_else(|| self.claims.hindrance())
     }
 
-    /// The key's request, unless neither the store nor the ledger has one.
-    pub async fn find(&self, key: &Key) -> Found {
-        self.find_for(key, None).await
-    }
-
-    /// The same, but it fails if the key has none and the draft would be in doubt.
-    pub async fn find_for(&self, key: &Key, draft: Option<Draft>) -> Found {
-        draft.iter().try_for_each(|draft| self.check_form(draft))?;
-        if let Some(signed) = self.stored(key).await? {
-            return Ok(Some(signed));
-        }
-        self.recovery.check_floor().await?;
-        self.consult(Placing { key: key.clone(), draft, is_trial: true, ..Placing::default() }).await
-    }
-
-    /// The key's request, as far as [`Self::place`] would know of it. This takes no word from the ledger while the store is whole.
-    pub async fn peek(&self, key: &Key) -> Found {
-        if let Some(signed) = self.stored(key).await? {
-            return Ok(Some(signed));
-        }
-        self.consult(Placing { key: key.clone(), is_trial: true, ..Placing::default() }).await
-    }
-
-    /// The key's request. If it has none, the draft is signed and stored first.
-    pub async fn place(&self, key: Key, draft: Draft) -> Placed {
-        self.check_form(&draft)?;
-        if self.gate.past().is_none()
-            && let Some(signed) = self.stored(&key).await?
-        {
-            return Ok(signed);
-        }
-        let placed = self.consult(Placing { key, draft: Some(draft), ..Placing::default() }).await?;
-        Ok(placed.expect("a draft gets a request"))
-    }
-
-    /// Gives a key the import's request, unless it has one of its own, and waits until the ledger has the key's tag from that.
-    pub async fn place_for_import(&self, key: Key, draft: Draft) -> Result<(), Error> {
-        let signed = self.store_as_it_is(key.clone(), draft, None).await?;
-        match signed.request.tag() {
-            Some(_) => self.send(key, signed, TIMEOUT).await.map(drop),
-            None => Ok(()),
-        }
-    }
-
-    /// Sends a request that is no order, and returns it with its own outcome.
-    pub async fn run_errand(&self, draft: Draft) -> Placed {
-        let key = Table::Errands.at(random());
-        let signed = self.store_as_it_is(key.clone(), draft, None).await?;
-        Ok(self.send(key, signed, TIMEOUT).await?.0)
-    }
-
-    /// Asks the ledger whether a tag is used, which takes an entry. If so, it returns the question, which points to the first use.
-    pub async fn ask(&self, tag: KeyTag) -> Found {
-        let question = self.run_errand(Draft::plain(Operation::Void, Some(Trailer::asking(tag)))).await?;
-        Ok(question.is_repeated().then_some(question))
-    }
-
-    /// Takes all the steps that an order would before it is signed, such as a fence if the store may have gone back.
-    pub async fn get_ready(&self) -> Result<(), Error> {
-        self.enqueue(Placing { key: Table::Errands.key(&[]), is_trial: true, ..Placing::default() })
-            .await
-            .map(drop)
-    }
-
-    /// A draft that cannot be signed must not fail the rest of its group.
-    fn check_form(&self, draft: &Draft) -> Result<(), Error> {
-        let body = self.signer.body(0, &draft.operation, draft.trailer);
-        Request::assemble(PublicKey::ZERO, &body, Signature::ZERO).map_err(|flaw| Error::Invalid(flaw.0))?;
-        Ok(())
-    }
-
-    /// Signs a draft with no word from the ledger, unless the store knows another request for the key than the lost one.
-    async fn store_as_it_is(&self, key: Key, draft: Draft, lost: Option<Box<Signed>>) -> Placed {
-        match self.enqueue(Placing { key, draft: Some(draft), lost, ..Placing::default() }).await? {
-            Finding::Request(signed) => Ok(signed),
-            _ => unreachable!("a draft that needs no word from the ledger gets a request"),
-        }
-    }
-
-    /// Places a caller's key, and first finds out whatever the store cannot tell.
-    async fn consult(&self, placing: Placing) -> Found {
-        let past = self.gate.pass().await?;
-        let (mut placing, until) =
-            (Placing { past: Some(past.clone()), ..placing }, Instant::now() + TIMEOUT);
+    /// An idle gateway would otherwise learn that it cannot sign only from its next order.
+    async fn watch_key(self: Arc<Self>) {
+        let Sender::Client(id) = self.sender() else { unreachable!("a gateway signs as a client") };
         loop {
-            match self.enqueue(placing.clone()).await? {
-                Finding::Request(signed) => return self.resolve(&placing.key, signed).await.map(Some),
-                Finding::Nothing => return Ok(None),
-                Finding::Unread if Instant::now() < until => sleep(READING_POLL).await,
-                Finding::Unread => {
-                    let why = "this caller came later than others, and may have been renamed, so its orders wait until the \
-                               gateway has read what its client has sent";
-                    return Err(Error::Unavailable(why.into()));
-                }
-                Finding::Unknown => {
-                    let (owner, key) = parts_of(&placing.key).expect("only an order has a history");
-                    let own = placing.is_trial.then(|| self.tags().of(owner, key).whole);
-                    let tags = own.into_iter().chain(past.aliases(self.tags(), owner, key));
-                    let answers = Box::pin(try_join_all(tags.map(|tag| self.ask(tag)))).await?;
-                    placing.answered = answers.into_iter().flatten().next().map(Box::new);
-                    placing.past = None;
+            if let Ok(key) = self.client.key_of(id, TIMEOUT).await {
+                self.has_wrong_key.store(key != Some(self.signer.key.public()), Relaxed);
+            }
+            sleep(KEY_POLL).await;
+        }
+    }
+
+    /// Has every call stop waiting, and answer as if its time were up.
+    pub fn hurry(&self) {
+        self.flights.all().iter().for_each(|flight| flight.stall("the gateway is stopping".into()));
+    }
+
+    /// The key's request. If it has none, the draft is sent. It is pending only once `until` has passed or sending has failed.
+    pub async fn place(
+        self: &Arc<Self>,
+        key: &Keyed,
+        draft: Draft,
+        until: Instant,
+    ) -> Result<Standing, Error> {
+        if self.gate.past().is_none()
+            && let Some(old) = Box::pin(self.unimported(key, until)).await?
+        {
+            return Ok(old.into());
+        }
+        let draft = Arc::new(draft);
+        loop {
+            let seat = self.flights.board(key, &draft)?;
+            if seat.is_first {
+                self.launch(vec![seat.flight.clone()], None);
+            }
+            if let Some(standing) = self.await_seat(&seat, until).await? {
+                return Ok(standing);
+            }
+        }
+    }
+
+    /// How a flight stands once the wait is over. It is `None` if the flight has ended and says nothing of this call.
+    async fn await_seat(&self, seat: &Seat, until: Instant) -> Result<Option<Standing>, Error> {
+        let flight = &seat.flight;
+        _ = timeout_at(until, seat.until_stalled_or(|_| false)).await;
+        if flight.stage().end.is_none() {
+            Box::pin(self.await_journal(seat)).await?;
+        }
+        let stage = flight.stage();
+        match &stage.end {
+            Some(End::Decided(outcome)) => outcome.clone().map(|signed| Some(signed.into())),
+            Some(End::Vetoed(why)) if seat.is_first => Err(why.clone()),
+            Some(End::Vetoed(_) | End::Dropped) => Ok(None),
+            None => {
+                let delay = stage.delay.clone();
+                let is_journaled = stage.is_journaled;
+                drop(stage);
+                match self.pending(flight).filter(|_| is_journaled) {
+                    Some(signed) => Ok(Some(Standing { signed, delay })),
+                    None => Err(Error::Unavailable(delay.unwrap_or("the key's order is being sent".into()))),
                 }
             }
         }
     }
 
-    async fn enqueue(&self, placing: Placing) -> Result<Finding, Error> {
-        let ((reply, answer), began) = (oneshot::channel(), Instant::now());
-        _ = self.placings.send((placing, reply)).await;
-        let placed =
-            answer.await.unwrap_or_else(|_| Err(Error::Unavailable("the gateway is stopping".into())));
-        self.metrics.storing.observe(began.elapsed().as_secs_f64());
-        placed
+    /// Gives a flight that has outlasted a call's wait its row in the journal, if it can have one.
+    ///
+    /// Only a call that gave this very order does that. Any other would revive an order whose own call has ended.
+    async fn await_journal(&self, seat: &Seat) -> Result<(), Error> {
+        let flight = &seat.flight;
+        if !seat.is_orderer {
+            _ = timeout(TIMEOUT, flight.until(|stage| stage.is_journaled)).await;
+            return Ok(());
+        }
+        flight.stage().is_overdue = true;
+        _ = timeout(2 * TIMEOUT, seat.until_stalled_or(|stage| stage.is_vetted || stage.is_journaled)).await;
+        let grace = if self.claims.last_claim().is_some() { SEQUENCE_GRACE } else { 2 * TIMEOUT };
+        _ = timeout(grace, seat.until_stalled_or(|stage| stage.request.is_some() || stage.is_journaled))
+            .await;
+        let is_due = {
+            let stage = flight.stage();
+            stage.is_vetted && !stage.is_journaled && stage.end.is_none()
+        };
+        if is_due { self.write_row(flight).await } else { Ok(()) }
+    }
+
+    /// A flight's order as a request of its own. One that has no such request gets one with no signature, under the sequence that it
+    /// shares with others or under one that is used.
+    fn pending(&self, flight: &Flight) -> Option<Signed> {
+        let (trailer, request) = (flight.trailer(), flight.stage().request.clone());
+        let request = match request {
+            Some(request) if request.transfer_count() <= 1 => request,
+            shared => {
+                let sequence = shared.map(|it| it.id().sequence.0).or(self.claims.last_claim())?;
+                self.signer.unsigned(sequence, &flight.draft.operation, Some(trailer)).ok()?
+            }
+        };
+        Some(Signed::new(flight.draft.terms, request, State::Pending))
+    }
+
+    /// Uses a mark's tag.
+    pub async fn make(&self, mark: &Mark) -> Result<(), Error> {
+        let trailer = Trailer { deadline: Time(FAR), tag: mark.tag() };
+        self.run_errand(&Draft::plain(Operation::Void, Some(trailer))).await.map(drop)
+    }
+
+    /// Returns once no gateway can have an order run without having heeded [`Mark::OwnEndings`]. Each claim asks for that mark.
+    pub async fn announce_own_endings(&self) -> Result<(), Error> {
+        let announce = || async {
+            self.make(&Mark::OwnEndings).await?;
+            self.claims.stop_all().await
+        };
+        self.own_endings.get_or_try_init(announce).await.copied()
+    }
+
+    /// The sequence of a fence that this process has committed, and that has decided all that an earlier release signed before it.
+    pub async fn first_fence(&self) -> Result<u64, Error> {
+        self.claims.first_fence().await
     }
 }

@@ -1,130 +1,200 @@
-//! Sends a stored request until it has an entry, and signs it again if its sequence goes to another.
+//! Signs a flight's request and sends it, and signs it again whenever its sequence goes to another, until its key is used.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use epochal_client::Error::{CalledOff, Declined, SequenceTaken, Unknown};
 use epochal_client::{Code, VerifiedReceipt};
-use tokio::time::Instant;
+use epochal_protocol::{Operation, Outcome, Request};
+use tokio::time::{Instant, sleep};
 
-use super::{Outbox, Placed, Placing, Settled};
+use super::Outbox;
+use super::flight::{End, Flight, is_wanted};
 use crate::error::Error;
-use crate::first;
 use crate::ledger::{TIMEOUT, is_missing};
-use crate::order::State;
-use crate::signed::{Signed, state_of};
-use crate::store::keys::Key;
-use crate::tag::{Purpose, Trailer, parts_of};
+use crate::signed::{Draft, Signed, state_of};
+
+/// The pause after a failure that only time or an operator mends.
+const STALL_GAP: Duration = Duration::from_secs(1);
+
+/// Flights that share a request.
+pub type Group = Vec<Arc<Flight>>;
 
 impl Outbox {
-    /// Sends a key's stored request until the key has an outcome. It returns the key's first request, which may be another.
-    pub async fn settle(&self, key: Key, signed: Signed, timeout: Duration) -> Placed {
-        match self.send(key.clone(), signed, timeout).await? {
-            (pointer, Some(receipt)) if pointer.is_pointer() => {
-                Box::pin(self.adopt_first(&key, &pointer, receipt)).await
-            }
-            (signed, _) => self.resolve(&key, signed).await,
-        }
+    /// Sends them in a task of their own, beginning with this request if they have one.
+    pub(super) fn launch(self: &Arc<Self>, group: Group, request: Option<Request>) {
+        tokio::spawn(self.clone().fly(group, request));
     }
 
-    /// The key's first request, if the stored one only points to that. A pointer stays until it can be followed, and is not pending.
-    pub(super) async fn resolve(&self, key: &Key, signed: Signed) -> Placed {
-        if !signed.is_pointer() {
-            return Ok(signed);
-        }
-        let receipt = Box::pin(first::read(&self.client, signed.request.id())).await?;
-        if receipt.entry.request().is_none_or(|(logged, _)| *logged != signed.request) {
-            return Err(Error::Unavailable("the key has yet to be imported".into()));
-        }
-        Box::pin(self.adopt_first(key, &signed, receipt)).await
-    }
-
-    async fn adopt_first(&self, key: &Key, pointer: &Signed, receipt: VerifiedReceipt) -> Placed {
-        let first = first::follow(&self.client, receipt).await?;
-        self.record(key.clone(), pointer.sequence(), &first);
-        Ok(first)
-    }
-
-    /// If there is no room for it, a sweep or the next call finds the outcome again.
-    fn record(&self, key: Key, sequence: u64, signed: &Signed) {
-        let row = parts_of(&key).map(|_| signed.clone());
-        _ = self.outcomes.try_send(Settled { key, sequence, row });
-    }
-
-    /// Returns the stored request with its own outcome, and its receipt if that came meanwhile.
-    pub(super) async fn send(
-        &self,
-        key: Key,
-        mut signed: Signed,
-        timeout: Duration,
-    ) -> Result<(Signed, Option<VerifiedReceipt>), Error> {
+    async fn fly(self: Arc<Self>, mut group: Group, mut sent: Option<Request>) {
         let began = Instant::now();
-        while signed.state == State::Pending {
-            let calls_off =
-                match self.client.submit(&signed.request, timeout.saturating_sub(began.elapsed())).await {
-                    Ok(receipt) => {
-                        signed.state = state_of(&receipt);
-                        self.metrics.settling.observe(began.elapsed().as_secs_f64());
-                        self.record(key, signed.sequence(), &signed);
-                        return Ok((signed, Some(receipt)));
+        while !group.is_empty() {
+            let request = match sent.take() {
+                Some(request) => request,
+                None => match self.sign(&mut group).await {
+                    Ok(Some(request)) => request,
+                    Ok(None) => return,
+                    Err(error) => {
+                        Box::pin(self.stall(&mut group, error.into_reason(), None)).await;
+                        continue;
                     }
-                    Err(epochal_client::Error::CalledOff(_)) => true,
-                    Err(epochal_client::Error::SequenceTaken(taker)) => {
-                        Box::pin(self.recovery.on_taken(&taker)).await?;
-                        false
-                    }
-                    // A void may have had the sequence. If the request itself ran, the ledger answers the call-off as a repeat.
-                    Err(error) if is_missing(&error) && Box::pin(self.is_spent(&signed)).await? => true,
-                    Err(error) => return Err(self.on_unsent(&signed, error)),
-                };
-            signed = Box::pin(self.sign_again(key.clone(), signed, calls_off)).await?;
+                },
+            };
+            match self.client.submit(&request, TIMEOUT).await {
+                Ok(receipt) => {
+                    self.metrics.settling.observe(began.elapsed().as_secs_f64());
+                    return self.on_receipt(&group[0], request, &receipt).await;
+                }
+                Err(error) => sent = Box::pin(self.on_failure(&mut group, request, error)).await,
+            }
         }
-        Ok((signed, None))
+    }
+
+    /// The next request for those that are still to be sent. It ends the others.
+    async fn sign(self: &Arc<Self>, group: &mut Group) -> Result<Option<Request>, Error> {
+        let sequence = loop {
+            let has_own_endings = self.claims.has_own_endings();
+            self.vet(group, has_own_endings).await?;
+            if group.is_empty() {
+                return Ok(None);
+            }
+            let sequence = self.claims.take().await?;
+            if has_own_endings == self.claims.has_own_endings() {
+                break sequence;
+            }
+        };
+        // The sequence is taken first, so a probe that follows a call's end stops all that is signed for that call.
+        self.drop_unwanted(group, None);
+        let Some(flight) = group.first() else { return Ok(None) };
+        let request = self.signer.sign(sequence, &flight.draft.operation, Some(flight.trailer())).await?;
+        for flight in &*group {
+            let (mut is_new, mut is_journaled) = (false, false);
+            flight.advance(|stage| {
+                (is_new, is_journaled) =
+                    (stage.request.replace(request.clone()).is_none(), stage.is_journaled);
+            });
+            self.metrics.signed.inc_by(is_new.into());
+            if is_journaled {
+                self.update_row(flight);
+            }
+        }
+        Ok(Some(request))
+    }
+
+    async fn on_receipt(&self, flight: &Flight, request: Request, receipt: &VerifiedReceipt) {
+        let outcome = match receipt.outcome() {
+            Outcome::Repeated { .. } => Box::pin(self.first_of(&flight.key, receipt.clone())).await,
+            _ => Ok(Signed::new(flight.draft.terms, request, state_of(receipt))),
+        };
+        if flight.stage().delay.is_some() {
+            self.declined.lock().take();
+        }
+        self.end(flight, End::Decided(outcome));
+    }
+
+    pub(super) fn end(&self, flight: &Flight, end: End) {
+        let is_dropped = matches!(end, End::Dropped);
+        if self.flights.end(flight, end) && !is_dropped {
+            self.journal.delete(flight);
+        }
+    }
+
+    /// The request, if it is to be sent again as it is.
+    async fn on_failure(
+        &self,
+        group: &mut Group,
+        request: Request,
+        error: epochal_client::Error,
+    ) -> Option<Request> {
+        let code = match error {
+            Declined { code, .. } => Some(code),
+            Unknown { code, .. } => code,
+            _ => None,
+        };
+        let call_off = |group: &Group| group.iter().for_each(|flight| flight.stage().is_called_off = true);
+        match &error {
+            CalledOff(_) => call_off(group),
+            SequenceTaken(taker) => self.claims.on_taken(taker).await,
+            // A void may have had the sequence. If the request itself ran, the ledger answers the call-off as a repeat.
+            _ if is_missing(&error) && self.is_spent(&request).await => call_off(group),
+            // The validators may be wrong, so the old request may yet run.
+            _ if code == Some(Code::WrongKey) && request.key() != self.signer.key.public() => {
+                self.claims.abandon(&request);
+            }
+            _ => {
+                // They turn down a sound request as malformed once the bank's quota of tags is used up.
+                if code == Some(Code::Malformed) {
+                    *self.declined.lock() = Some((Instant::now(), error.to_string()));
+                }
+                let is_only_slow = matches!(error, Unknown { .. })
+                    && !matches!(code, Some(Code::WrongKey | Code::Malformed));
+                let why = Error::from(error).into_reason();
+                if is_only_slow {
+                    group.iter().for_each(|flight| flight.stage().delay = Some(why.clone()));
+                    // The client may have failed at once.
+                    sleep(STALL_GAP / 10).await;
+                    self.drop_unwanted(group, Some(&request));
+                } else {
+                    self.stall(group, why, Some(&request)).await;
+                }
+                return Some(request);
+            }
+        }
+        None
     }
 
     /// Whether a request's sequence is proved to be used or voided.
-    async fn is_spent(&self, signed: &Signed) -> Result<bool, Error> {
-        Ok(self.client.sequences(self.sender(), TIMEOUT).await?.floor.0 > signed.sequence())
+    async fn is_spent(&self, request: &Request) -> bool {
+        let window = self.client.sequences(self.sender(), TIMEOUT).await;
+        window.is_ok_and(|window| window.floor > request.id().sequence)
     }
 
-    /// A request whose signing key has been replaced can get no entry, and only a fence frees its order to be signed again.
-    /// The validators may be wrong, which costs a fence.
-    fn on_unsent(&self, signed: &Signed, error: epochal_client::Error) -> Error {
-        use epochal_client::Error::{Declined, Unknown};
-        if matches!(error, Declined { code: Code::WrongKey, .. } | Unknown { code: Some(Code::WrongKey), .. })
-        {
-            if signed.request.key() == self.signer.key.public() {
-                self.recovery.distrust();
-                *self.hindrance.lock() = Some(error.to_string());
-            } else {
-                self.recovery.fence_off(signed.sequence());
+    /// Lets the calls answer, and pauses. A gateway that cannot send learns only from the journal that a sibling has.
+    async fn stall(&self, group: &mut Group, why: String, sent: Option<&Request>) {
+        group.iter().for_each(|flight| flight.stall(why.clone()));
+        sleep(STALL_GAP).await;
+        for flight in &*group {
+            let is_journaled = flight.stage().is_journaled;
+            if is_journaled && self.has_row(flight).await == Ok(false) {
+                flight.stage().is_journaled = false;
             }
-        } else if leaves_no_room(&error) {
-            *self.declined.lock() = Some((signed.sequence(), error.to_string()));
         }
-        error.into()
+        self.drop_unwanted(group, sent);
     }
 
-    /// A void has no tag, so the order that it calls off has no outcome until the ledger has a request that says so.
-    async fn sign_again(&self, key: Key, lost: Signed, calls_off: bool) -> Placed {
-        let (tag, signed_with) =
-            (self.tags().at(&key).filter(|_| !lost.is_pointer()), Trailer::of(&lost.request));
-        let trailer = tag.map(|tag| {
-            match tag.purpose_of(&lost.request).unwrap_or(Purpose::order(lost.request.deadline())) {
-                Purpose::Order(_) if calls_off => tag.trailer(Purpose::CallOff),
-                purpose => signed_with.unwrap_or(tag.trailer(purpose)),
+    /// Forgets the orders that no call waits for and the journal lacks. `sent` is their request, if that may still run.
+    fn drop_unwanted(&self, group: &mut Group, sent: Option<&Request>) {
+        if group.iter().all(|flight| is_wanted(flight)) {
+            return;
+        }
+        sent.into_iter().for_each(|request| self.claims.abandon(request));
+        // A request that may still run stays whole, so that its receipt finds its flights.
+        if sent.is_none() || !group.iter().any(|flight| is_wanted(flight)) {
+            for flight in group.extract_if(.., |flight| sent.is_some() || !is_wanted(flight)) {
+                self.end(&flight, End::Dropped);
             }
-        });
-        let (draft, lost) = (lost.draft(trailer.or(signed_with)), Some(Box::new(lost)));
-        if tag.is_none() || signed_with.is_some() {
-            return self.store_as_it_is(key, draft, lost).await;
         }
-        // An earlier release signed it, and may have signed it again. The import tells the ledger of that.
-        let placed = self.consult(Placing { key, draft: Some(draft), lost, ..Placing::default() }).await?;
-        Ok(placed.expect("a draft gets a request"))
     }
-}
 
-/// Whether validators turn down a request that is well formed, as they do once the bank's quota of tags is used up.
-fn leaves_no_room(error: &epochal_client::Error) -> bool {
-    use epochal_client::Error::{Declined, Unknown};
-    matches!(error, Declined { code: Code::Malformed, .. } | Unknown { code: Some(Code::Malformed), .. })
+    /// Sends a request that is no caller's order, and returns its receipt. It is not journaled.
+    pub async fn run_errand(&self, draft: &Draft) -> Result<VerifiedReceipt, Error> {
+        let until = Instant::now() + TIMEOUT;
+        while Instant::now() < until {
+            let request =
+                self.signer.sign(self.claims.take().await?, &draft.operation, draft.trailer).await?;
+            match self.client.submit(&request, TIMEOUT).await {
+                Err(CalledOff(taker) | SequenceTaken(taker)) => self.claims.on_taken(&taker).await,
+                sent => return Ok(sent?),
+            }
+        }
+        Err(Error::Unavailable("other programs keep taking this client's sequences".into()))
+    }
+
+    /// Asks the ledger whether a tag is used, which takes an entry. If so, it returns the receipt, which points to the first use.
+    pub async fn ask(&self, tag: epochal_protocol::KeyTag) -> Result<Option<VerifiedReceipt>, Error> {
+        self.metrics.questions.inc();
+        let question = Draft::plain(Operation::Void, Some(crate::tag::Trailer::asking(tag)));
+        let receipt = self.run_errand(&question).await?;
+        Ok(matches!(receipt.outcome(), Outcome::Repeated { .. }).then_some(receipt))
+    }
 }

@@ -16,19 +16,17 @@ pub type Writes = BTreeMap<Key, Option<Value>>;
 pub enum Table {
     /// The format, the network and the client.
     Identity = b'i',
-    /// The [counter](crate::counter::Counter) of sequences.
+    /// The import's account of the sequences that earlier releases may have signed under.
     NextSequence = b's',
-    /// A caller's id and idempotency key, to its signed order.
+    /// A key's tag, to its pending order.
+    Journal = b'j',
+    /// A caller's id and idempotency key, to the order that an earlier release signed.
     Orders = b'k',
-    /// A random number, to a signed request that is no order, until it has its entry: a proof, a question or an import.
-    Errands = b'x',
-    /// In format 2, a key in `Orders`, to the request that gave the log a call-off of format 1. One may still be pending.
-    CallOffs = b'v',
-    /// A sequence that has no outcome yet, to its key in `Orders`, `Errands` or `CallOffs`.
+    /// A sequence that an earlier release left with no outcome, to the key of the row with its request. The import deletes these.
     Pending = b'p',
     /// A tag that the import has given the ledger.
     Imported = b'm',
-    /// A trace, to the count of the [strays](crate::strays) with it. A trace and a number, to one of those.
+    /// A trace, to the count of the old requests with it that only the log had. A trace and a number, to one of those.
     Strays = b'b',
     /// What format 1 kept of its strays. Only the migration and the import read them.
     OldStrays = b't',
@@ -38,8 +36,6 @@ pub enum Table {
     Undecided = b'w',
     /// In format 2, one row if the log had or lacked a request whose key the store did not know. Only the import reads it.
     Keyless = b'K',
-    /// A sequence, to the last fence that this store signed under it.
-    Fences = b'g',
     /// The hash of a token, to the id of the caller that had it last.
     Tokens = b'n',
     /// How many events a store of format 1 numbered, and how many of those have moved to their places.
@@ -66,8 +62,6 @@ pub enum Table {
     Records = b'u',
     /// The first and the last commit of a database in a folder.
     Links = b'L',
-    /// In PostgreSQL, the number of the last transaction that wrote under [`Lock::Signing`].
-    LastSigner = b'z',
 }
 
 /// From which end of a range its rows are read.
@@ -77,21 +71,25 @@ pub enum Direction {
     Down,
 }
 
-/// What a transaction excludes. Of all the gateways on a store, one at a time holds each.
+/// What a transaction excludes. Of all the gateways on a store, one at a time holds each, except the journal's.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Lock {
-    Signing,
-    Outcomes,
+    /// Earlier releases sign under this one.
+    Counter,
+    /// For what only spares some work.
+    Progress,
     Events,
     Records,
+    /// It holds up no other writer, and only lets a reader wait for the write.
+    Journal,
 }
 
 impl Lock {
-    pub const COUNT: usize = 4;
+    pub const COUNT: usize = 5;
 
-    /// Whether a commit waits for the disk. An outcome that is lost is fetched from the ledger again.
+    /// Whether a commit waits for the disk.
     pub fn is_durable(self) -> bool {
-        self != Self::Outcomes
+        self != Self::Progress
     }
 }
 

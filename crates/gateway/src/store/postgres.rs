@@ -1,9 +1,7 @@
 //! The store in one table of PostgreSQL, which any number of gateways share. Its locks are advisory ones.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::{Deref, Range};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,7 +9,7 @@ use deadpool::managed::{self, PoolError};
 use futures_util::future::try_join;
 use tokio_postgres::SimpleQueryMessage;
 
-use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
+use crate::store::keys::{Direction, Key, Lock, Value, Writes};
 use crate::store::postgres_login::Hosts;
 use crate::timer::within;
 
@@ -24,6 +22,8 @@ const CONNECTIONS: usize = 12;
 const LOGIN_RETRY: Duration = Duration::from_secs(1);
 /// The first half of each advisory lock's key.
 const LOCK_CLASS: i32 = i32::from_be_bytes(*b"Epoc");
+/// The same for the journal, each of whose writes has a lock of its own.
+const JOURNAL_CLASS: i32 = i32::from_be_bytes(*b"EpoJ");
 
 /// At a stricter level, reads would see the table as it was before the lock was granted. The server ends the session of a gateway that
 /// is frozen, which frees its lock and undoes its writes. A session that waits for a lock does not notice that its gateway has given up, so
@@ -35,7 +35,6 @@ const CREATE: &str = "CREATE TABLE epochal_gateway (key bytea PRIMARY KEY, value
 const TABLES: &str = "SELECT relnamespace::regnamespace::text, obj_description(oid, 'pg_class'), \
                       pg_table_is_visible(oid), pg_has_role(relowner, 'USAGE') \
                       FROM pg_class WHERE relname = 'epochal_gateway' AND relkind IN ('r', 'p')";
-/// A database that is made from a template has the same tables and rows, under another number.
 const DATABASE: &str = "(SELECT oid FROM pg_database WHERE datname = current_database())";
 const IS_PRIMARY: &str = "SELECT current_setting('transaction_read_only') = 'off'";
 const GET: &str = "SELECT (SELECT value FROM epochal_gateway WHERE key = wanted) \
@@ -44,10 +43,6 @@ const SCAN: &str = "(SELECT key, value FROM epochal_gateway WHERE key >= $1 AND 
                     UNION ALL SELECT key, value FROM epochal_gateway WHERE key = ANY($4) ORDER BY key";
 const SCAN_BACK: &str = "(SELECT key, value FROM epochal_gateway WHERE key >= $1 AND key < $2 ORDER BY key DESC LIMIT $3) \
                          UNION ALL SELECT key, value FROM epochal_gateway WHERE key = ANY($4) ORDER BY key DESC";
-/// The number of the running transaction, as `xmin` gives it for the rows that it writes.
-const OWN_NUMBER: &str = "(txid_current() % 4294967296)::text::bytea";
-const IDENTITY: char = Table::Identity as u8 as char;
-const LAST_SIGNER: char = Table::LastSigner as u8 as char;
 const WRITE: &str = "WITH deleted AS (DELETE FROM epochal_gateway WHERE key = ANY($1)) \
                      INSERT INTO epochal_gateway SELECT * FROM unnest($2::bytea[], $3::bytea[]) \
                      ON CONFLICT (key) DO UPDATE SET value = excluded.value";
@@ -57,13 +52,12 @@ pub struct Postgres {
     pool: Pool,
     /// Whose store it is. The table bears this as its comment, which every login can read.
     label: Arc<str>,
-    incarnation: Arc<AtomicU64>,
+    waiting: Arc<tokio::sync::Semaphore>,
 }
 
 /// A connection that is closed unless it is released, since after a failure it may be stuck, or within a transaction.
 pub struct Connection {
     object: Option<Object>,
-    is_signing: bool,
 }
 
 impl Postgres {
@@ -72,7 +66,13 @@ impl Postgres {
         let pool = Pool::builder(Hosts::new(url)?).max_size(CONNECTIONS).build()?;
         loop {
             match pool.get().await {
-                Ok(_) => return Ok(Self { pool, label: label.into(), incarnation: Arc::new(1.into()) }),
+                Ok(_) => {
+                    return Ok(Self {
+                        pool,
+                        label: label.into(),
+                        waiting: Arc::new(tokio::sync::Semaphore::new(CONNECTIONS / 4)),
+                    });
+                }
                 Err(PoolError::Backend(error)) if error.may_pass() => {
                     tracing::warn!("waiting for PostgreSQL: {:#}", anyhow::Error::new(error));
                 }
@@ -82,8 +82,7 @@ impl Postgres {
         }
     }
 
-    /// Fails behind a pooler that gives a server's session to several clients in turn. Prepared statements do not work there, and a
-    /// failover breaks no connection, so it could go unnoticed.
+    /// Fails behind a pooler that gives a server's session to several clients in turn. Prepared statements do not work there.
     pub async fn demand_sessions(&self) -> Result<()> {
         let (first, second) = (self.connect().await?, self.connect().await?);
         let sessions = [first.session().await?, second.session().await?, first.session().await?];
@@ -132,13 +131,8 @@ impl Postgres {
         format!("COMMENT ON TABLE epochal_gateway IS '{}'", self.label)
     }
 
-    /// What the last transaction under [`Lock::Signing`] found. A restart, a failover or the loading of a dump changes it.
-    pub fn incarnation(&self) -> u64 {
-        self.incarnation.load(Ordering::Relaxed)
-    }
-
     async fn connect(&self) -> Result<Connection> {
-        Ok(Connection { object: Some(self.pool.get().await?), is_signing: false })
+        Ok(Connection { object: Some(self.pool.get().await?) })
     }
 
     pub async fn get_many(&self, keys: Vec<Key>) -> Result<Vec<Option<Value>>> {
@@ -174,7 +168,6 @@ impl Postgres {
             let result = within(TIMEOUT, work).await.context("it does not answer").flatten();
             // The idle connections are to the same server, and each would take as long to fail.
             result.inspect_err(|_| {
-                pool.manager().breaks.fetch_add(1, Ordering::Relaxed);
                 pool.retain(|_, _| false);
             })
         };
@@ -189,36 +182,31 @@ impl Postgres {
             }
             false => "SET LOCAL synchronous_commit = off",
         };
-        let begin =
-            format!("{BEGIN}; {durability}; SELECT pg_advisory_xact_lock({LOCK_CLASS}, {})", lock as i32);
-        let mut connection = self.connect().await?;
-        connection.is_signing = lock == Lock::Signing;
-        if !connection.is_signing {
-            connection.batch_execute(&begin).await?;
-            return Ok(connection);
-        }
-        // A row that was put back was not written by the transaction that it names. Whoever finds that writes the identity anew,
-        // as the loading of a dump does.
-        let check = format!(
-            "UPDATE epochal_gateway SET value = CASE key WHEN '{IDENTITY}' THEN value ELSE {OWN_NUMBER} END \
-             WHERE key IN ('{IDENTITY}', '{LAST_SIGNER}') \
-             AND (SELECT value <> xmin::text::bytea FROM epochal_gateway WHERE key = '{LAST_SIGNER}')"
-        );
-        let identity =
-            format!("SELECT ({DATABASE}, tableoid, xmin) FROM epochal_gateway WHERE key = '{IDENTITY}'");
-        let begin =
-            format!("{begin}; {check}; SELECT extract(epoch FROM pg_postmaster_start_time()), ({identity})");
-        let mut hasher = DefaultHasher::new();
-        for message in connection.simple_query(&begin).await? {
-            if let SimpleQueryMessage::Row(row) = message
-                && row.len() == 2
-            {
-                (row.get(0), row.get(1)).hash(&mut hasher);
-            }
-        }
-        self.pool.manager().breaks.load(Ordering::Relaxed).hash(&mut hasher);
-        self.incarnation.store(hasher.finish() | 1, Ordering::Relaxed);
+        let (class, id) = match lock {
+            Lock::Journal => (JOURNAL_CLASS, (crate::tag::random() >> 33) as i32),
+            _ => (LOCK_CLASS, lock as i32),
+        };
+        // A writer sends its rows only once it has heard that it holds the lock, so none can arrive later without one.
+        let connection = self.connect().await?;
+        connection
+            .batch_execute(&format!("{BEGIN}; {durability}; SELECT pg_advisory_xact_lock({class}, {id})"))
+            .await?;
         Ok(connection)
+    }
+
+    /// Waits for the lock of each write to the journal that is under way. No later write waits behind it.
+    pub async fn await_journal_writes(&self) -> Result<()> {
+        let wait = format!(
+            "{BEGIN}; SELECT pg_advisory_xact_lock_shared({JOURNAL_CLASS}, objid::bigint::int) FROM pg_locks \
+             WHERE locktype = 'advisory' AND classid = {JOURNAL_CLASS} AND mode = 'ExclusiveLock' AND granted \
+             AND database = {DATABASE}; COMMIT"
+        );
+        // Those who wait for a frozen gateway must leave connections for the others.
+        let _turn = self.waiting.acquire().await?;
+        let connection = self.connect().await?;
+        connection.batch_execute(&wait).await?;
+        connection.release();
+        Ok(())
     }
 }
 
@@ -261,13 +249,6 @@ impl Connection {
     }
 
     pub async fn commit(self, writes: Writes) -> Result<()> {
-        let end = match self.is_signing && !writes.is_empty() {
-            true => &format!(
-                "INSERT INTO epochal_gateway VALUES ('{LAST_SIGNER}', {OWN_NUMBER}) \
-                 ON CONFLICT (key) DO UPDATE SET value = excluded.value; COMMIT"
-            ),
-            false => "COMMIT",
-        };
         let (mut deleted, mut keys, mut values) = (Vec::new(), Vec::new(), Vec::new());
         for (key, value) in writes {
             if value.is_some() { &mut keys } else { &mut deleted }.push(key);
@@ -275,7 +256,7 @@ impl Connection {
         }
         let write = self.prepare_cached(WRITE).await?;
         // The two are sent in this order, in one round trip.
-        try_join(self.execute(&write, &[&deleted, &keys, &values]), self.batch_execute(end)).await?;
+        try_join(self.execute(&write, &[&deleted, &keys, &values]), self.batch_execute("COMMIT")).await?;
         self.release();
         Ok(())
     }

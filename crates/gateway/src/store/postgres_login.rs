@@ -47,8 +47,6 @@ pub struct Hosts {
     tls: MakeRustlsConnect,
     /// The one that took the last login, which is tried first.
     preferred: AtomicUsize,
-    /// How often a connection has broken. The server may have gone back each time.
-    pub breaks: AtomicUsize,
 }
 
 impl Hosts {
@@ -61,7 +59,7 @@ impl Hosts {
             .with_root_certificates(roots)
             .with_no_client_auth();
         let each = read_url(url, |name| std::env::var(name).ok())?;
-        Ok(Self { each, tls: MakeRustlsConnect::new(tls), preferred: 0.into(), breaks: 0.into() })
+        Ok(Self { each, tls: MakeRustlsConnect::new(tls), preferred: 0.into() })
     }
 
     async fn log_in(&self, host: &Config) -> Result<ClientWrapper, LoginError> {
@@ -94,7 +92,6 @@ impl Manager for Hosts {
 
     async fn recycle(&self, client: &mut ClientWrapper, _: &Metrics) -> RecycleResult<LoginError> {
         if client.is_closed() {
-            self.breaks.fetch_add(1, Relaxed);
             return Err(RecycleError::message("it is closed"));
         }
         Ok(())

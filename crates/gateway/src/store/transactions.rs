@@ -60,7 +60,6 @@ impl Store {
              of network {network:.16}; give each its own store, and if this network was founded from an export of that \
              one, name the old store in `former_stores`"
         );
-        // Writing this row changes the incarnation, so that every running gateway fences.
         let change = (stored.as_ref() != Some(&own)).then_some((key, Some(own)));
         transaction.commit(change.into_iter().collect()).await?;
         if let Self::Postgres(store) = &store {
@@ -104,11 +103,11 @@ impl Store {
         }
     }
 
-    /// A number above 0 that changes whenever the store may have gone back while this process ran. A transaction brings it up to date.
-    pub fn incarnation(&self) -> u64 {
+    /// Returns once every write to the journal that had begun has taken effect, or never will. Its gateway may be dead.
+    pub async fn await_journal_writes(&self) -> Result<(), Error> {
         match self {
-            Self::Embedded(_) => 1,
-            Self::Postgres(store) => store.incarnation(),
+            Self::Embedded(_) => self.begin(Lock::Journal).await.map(drop),
+            Self::Postgres(store) => attempt(store.await_journal_writes()).await,
         }
     }
 

@@ -13,7 +13,12 @@ fn a_journal_with_a_bad_sector_is_refused_and_its_later_orders_are_kept() {
     let banks = Banks::start();
     let mut gateway = banks.gateway(0);
     let (api, store) = (gateway.api(), banks.path().join("store-0"));
-    let pay = |nth| api.post(200, "/v1/payments", &format!("invoice-{nth}"), &payment("2", "3", "1.00"));
+    let pay = |nth| {
+        let (key, body) = (format!("invoice-{nth}"), payment("2", "3", "1.00"));
+        // Only an order that outlasts its wait is stored.
+        api.try_post("/v1/payments?wait=0", &key, &body).unwrap();
+        api.post(200, "/v1/payments", &key, &body)
+    };
     let last = Vec::from_iter((0..20).map(pay)).pop().unwrap();
     gateway.stop();
 
@@ -57,7 +62,11 @@ fn a_gateway_exits_when_a_write_fails_and_takes_the_order_after_a_restart() {
 
     let no_room = Rlimit { current: Some(1), maximum: Some(1) };
     prlimit(Some(Pid::from_child(&process.0)), Resource::Fsize, no_room).unwrap();
-    assert!(matches!(pay("invoice"), None | Some(503)));
+    // It may settle, since that takes no write, but it cannot be stored.
+    assert_ne!(
+        api.try_post("/v1/payments?wait=0", "invoice", &payment("2", "3", "1.00")).ok().map(|it| it.0),
+        Some(202)
+    );
     assert_eq!(eventually("the gateway exits", || process.0.try_wait().unwrap()).code(), Some(1));
     gateway.start();
     assert_eq!((pay("before"), pay("invoice"), banks.balance(2)), (Some(200), Some(200), 999_800));

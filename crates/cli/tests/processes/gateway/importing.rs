@@ -209,7 +209,7 @@ fn the_imported_key_of_a_renamed_caller_is_in_doubt_once_the_store_is_lost() {
     (0..2).for_each(|_| _ = as_new(409));
     let (status, answer) = repeat(&renamed, own);
     assert_eq!((status, paid(&cluster, 0)), (409, before), "{answer}");
-    assert!(answer.to_string().contains("an earlier release's order with sequence"), "{answer}");
+    assert!(answer.to_string().contains(&format!("P{}-0", own.position.unwrap())), "{answer}");
     as_new(200);
 }
 
@@ -217,7 +217,7 @@ fn the_imported_key_of_a_renamed_caller_is_in_doubt_once_the_store_is_lost() {
 fn an_import_begins_again_if_its_store_goes_back_under_it() {
     let (cluster, postgres, [_, calls]) = unpack("486dc0ef");
     // Once the first keys are imported, the store forgets what it has read from the log, as a standby that lags would.
-    let counter = hex::encode(codec::encode(&(3_u64, [0_u8; 22], true, 0_u64)));
+    let counter = hex::encode(codec::encode(&(3_u64, [0_u8; 21], true, 0_u64)));
     postgres.sql(&format!(
         r"CREATE SEQUENCE imported;
           CREATE FUNCTION go_back() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -69,7 +69,7 @@ impl Load {
         until("payments go on", || paid() >= goal);
     }
 
-    /// The ledger has each key once and nothing else, the sequences have no gap, and each gateway's stream is the statement.
+    /// The ledger has each key once and nothing else, and each gateway's stream is the statement.
     fn reconcile(self, banks: &Banks, apis: &[Api]) {
         let answers = self.answers.into_inner().unwrap();
         let statement = apis[0].get(200, "/v1/accounts/2/statement");
@@ -77,14 +77,6 @@ impl Load {
         assert_eq!(logged.len(), answers.len());
         assert_eq!(BTreeSet::from_iter(logged.clone()), BTreeSet::from_iter(column(answers.values(), "id")));
         assert_eq!(banks.balance(10), 1_000_000 + answers.keys().copied().map(cents).sum::<u64>());
-        // The command signs under the lowest unused sequence.
-        succeeds(banks.path(), "transfer --from 4 --to 5 --amount 1.00 --sign-to next.json");
-        let next: Value = serde_json::from_slice(&fs::read(banks.path().join("next.json")).unwrap()).unwrap();
-        let floor = next["says"]["sequence"].as_u64().unwrap();
-        assert!(
-            answers.values().all(|answer| answer["sequence"].as_u64().unwrap() < floor),
-            "{floor} is a gap"
-        );
         for api in apis {
             let events = api.events();
             assert_eq!(
@@ -112,6 +104,17 @@ fn a_gateway_that_is_killed_under_load_pays_each_key_once() {
             gateway.start();
         }
     });
+    // A gateway with no sibling leaves no gap. The command signs under the lowest unused sequence.
+    let sequence = |answer: &Value| answer["sequence"].as_u64().unwrap();
+    let last = sequence(&apis[0].post(200, "/v1/payments", "last", &payment("4", "5", "1.00")));
+    succeeds(banks.path(), "transfer --from 4 --to 5 --amount 1.00 --sign-to next.json");
+    let next: Value =
+        serde_json::from_slice(&std::fs::read(banks.path().join("next.json")).unwrap()).unwrap();
+    let floor = sequence(&next["says"]);
+    assert!(
+        load.answers.lock().unwrap().values().map(sequence).chain([last]).all(|it| it < floor),
+        "{floor} is a gap"
+    );
     load.reconcile(&banks, &apis);
 }
 

@@ -30,6 +30,7 @@ mod page;
 mod postgres;
 mod restores;
 mod shared_store;
+mod siblings;
 mod stale_node;
 mod untagged;
 mod waived_keys;

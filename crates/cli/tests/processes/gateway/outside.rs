@@ -39,6 +39,26 @@ impl Outsider {
     }
 
     pub fn send(&self, sequence: u64, operation: &Operation) -> VerifiedReceipt {
-        self.runtime.block_on(self.client.submit(&self.sign(sequence, operation), DEADLINE)).unwrap()
+        self.submit(&self.sign(sequence, operation)).unwrap()
+    }
+
+    pub fn submit(&self, request: &Request) -> Result<VerifiedReceipt, epochal_client::Error> {
+        self.runtime.block_on(self.client.submit(request, DEADLINE))
+    }
+
+    /// Every request of the client's in the log, oldest first.
+    pub fn requests(&self) -> Vec<Request> {
+        let (me, mut entries) = (Sender::Client(ClientId(0)), Vec::<epochal_protocol::Entry>::new());
+        self.runtime.block_on(self.client.refresh(DEADLINE)).unwrap();
+        self.runtime.block_on(self.client.sequences(me, DEADLINE)).unwrap();
+        while (entries.len() as u64) < self.client.seen().0 {
+            let from = epochal_protocol::Position(entries.len() as u64 + 1);
+            entries.extend(self.runtime.block_on(self.client.log(from, 0, DEADLINE)).unwrap());
+        }
+        entries
+            .iter()
+            .filter_map(|entry| Some(entry.request()?.0.clone()))
+            .filter(|it| it.id().sender == me)
+            .collect()
     }
 }

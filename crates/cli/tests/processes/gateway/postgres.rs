@@ -119,18 +119,24 @@ impl Postgres {
         (pooler, self.setting().replace(PORT, &port.to_string()))
     }
 
-    /// Takes the lock under which gateways sign, until the result is dropped.
-    pub fn lock_signing(&self) -> Child {
-        let mut psql = self.psql(&format!("SELECT pg_advisory_lock({}, 0)", i32::from_be_bytes(*b"Epoc")));
+    /// Takes the advisory lock with this key, until the result is dropped.
+    pub fn lock(&self, key: &str) -> Child {
+        let mut psql = self.psql(&format!(
+            "SELECT pg_advisory_lock({key}), set_config('application_name', 'holder', false)"
+        ));
         let holder =
             Child(psql.args(["-f", "-"]).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap());
-        until("the lock is held", || self.signing_lock_is("granted"));
+        until("the lock is held", || {
+            self.has_lock(
+                "granted AND pid IN (SELECT pid FROM pg_stat_activity WHERE application_name = 'holder')",
+            )
+        });
         holder
     }
 
-    /// Whether some session has the lock `granted`, or `NOT granted`.
-    pub fn signing_lock_is(&self, state: &str) -> bool {
-        let query = format!("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND objid = 0 AND {state}");
+    /// Whether some advisory lock meets this condition.
+    pub fn has_lock(&self, condition: &str) -> bool {
+        let query = format!("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND {condition}");
         !self.psql(&query).output().unwrap().stdout.is_empty()
     }
 

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
-use super::harness::{Api, Banks, payment};
+use super::harness::{Api, Banks, Gateway, payment};
 use super::postgres::Postgres;
-use crate::command::{fails, own_address, until};
+use crate::command::{Child, fails, own_address, until};
+
+const WAITING: &str = "objid = 3 AND NOT granted";
 
 fn pay(api: &Api, key: &str) -> u16 {
     api.try_post("/v1/payments", key, &payment("2", "3", "1.00")).map_or(0, |answer| answer.0)
@@ -81,30 +83,34 @@ fn a_server_that_was_demoted_is_not_believed_and_fails_the_health_check() {
     until("the gateway is unhealthy", || status(&api, "/health") == 503);
 }
 
+/// The lock under which a gateway writes its own records, as its health check does.
+fn lock_records(postgres: &Postgres, gateway: &Gateway) -> Child {
+    let lock = postgres.lock(&format!("{}, 3", i32::from_be_bytes(*b"Epoc")));
+    until("it waits for the lock", || !gateway.is_healthy() && postgres.has_lock(WAITING));
+    lock
+}
+
 #[test]
-fn behind_a_pooler_a_frozen_site_holds_up_the_other_only_for_seconds() {
+fn behind_a_pooler_a_frozen_site_holds_up_no_order_and_its_lock_is_soon_free() {
     let (banks, postgres) = (Banks::start(), Postgres::new());
     let (_pooler, setting) = postgres.pooler();
     let [frozen, other] = [(); 2].map(|()| banks.gateway_with(0, &setting));
     assert_eq!([pay(&other.api(), "a"), pay(&frozen.api(), "b")], [200; 2]);
 
-    let lock = postgres.lock_signing();
-    pay(&Api { timeout: Duration::from_secs(1), ..frozen.api() }, "c");
-    until("the first site waits for the lock", || postgres.signing_lock_is("NOT granted"));
+    let lock = lock_records(&postgres, &frozen);
     frozen.signal(Signal::STOP);
+    assert_eq!(pay(&other.api(), "c"), 200);
     drop(lock);
-    until("the other site pays", || pay(&other.api(), "d") == 200);
+    until("the other site has the lock", || other.is_healthy());
 }
 
 #[test]
 fn a_gateway_that_gives_up_waiting_for_a_lock_leaves_no_session_behind() {
     let (banks, postgres) = (Banks::start(), Postgres::new());
     let mut gateway = banks.gateway_with(0, &postgres.setting());
-    let _lock = postgres.lock_signing();
-    pay(&Api { timeout: Duration::from_secs(1), ..gateway.api() }, "invoice");
-    until("it waits for the lock", || postgres.signing_lock_is("NOT granted"));
+    let _lock = lock_records(&postgres, &gateway);
     gateway.kill();
-    until("its session has ended", || !postgres.signing_lock_is("NOT granted"));
+    until("its session has ended", || !postgres.has_lock(WAITING));
 }
 
 #[test]

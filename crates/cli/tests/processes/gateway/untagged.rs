@@ -162,7 +162,9 @@ fn an_old_pending_order_that_may_have_been_called_off_ends_with_409_and_is_never
         api.post(409, path, "key", &body("3"));
     }
     api.get(409, "/v1/orders/key");
-    until("nothing is pending", || postgres.sql("SELECT bool_or(key LIKE 'p%') FROM epochal_gateway") == "f");
+    until("nothing is pending", || {
+        postgres.sql("SELECT bool_or(key LIKE 'p%' OR key LIKE 'j%') FROM epochal_gateway") == "f"
+    });
     until("nothing is overdue", || gateway.metric("overdue_orders") == 0);
     drop(gateway);
     banks.gateway(0).api().post(409, PAY_NEW, "key", &body("3"));
@@ -305,9 +307,12 @@ fn a_return_that_is_in_doubt_or_malformed_sends_no_proof() {
     departed.as_caller("old").post(200, &format!("{PAY}/{paid}/return"), "back", &json!({}));
     drop(departed);
     let gateway = banks.gateway(0);
-    let sequence =
-        |key| gateway.api().post(200, PAY, key, &payment("4", "5", "1.00"))["sequence"].as_u64().unwrap();
-    let before = sequence("before");
+    let proofs = || {
+        let is_proof =
+            |it: &Request| it.tag().is_none() && matches!(it.operation(), Operation::ProvePayment { .. });
+        Outsider::new(&banks).requests().into_iter().filter(is_proof).count()
+    };
+    assert_eq!(proofs(), 1);
     gateway.api().post(409, &format!("{PAY}/{paid}/return"), "back", &json!({}));
     gateway.api().post(
         400,
@@ -315,7 +320,7 @@ fn a_return_that_is_in_doubt_or_malformed_sends_no_proof() {
         "odd",
         &json!({ "amount": "0.50", "currency": "EUR", "reason": "duplicate" }),
     );
-    assert_eq!(sequence("after"), before + 1);
+    assert_eq!(proofs(), 1);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The store's account of its client's sequences: which it may sign under next, and which it has yet to read from the log.
+//! A store's account of the sequences under which earlier releases may have signed, and which of them it has yet to read from the log.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::codec;
@@ -10,19 +10,17 @@ use crate::store::transactions::{FORMAT, Store, Transaction};
 const FORMAT_1_BYTES: usize = size_of::<u64>();
 const MAX_FORMAT_2_BYTES: usize = 35;
 
-/// It changes only under [`Lock::Signing`]. Each sequence below `next` was signed by this store, is void, is among the strays, or
+/// It changes only under [`Lock::Counter`]. Each sequence below `next` was signed by this store, is void, is among the strays, or
 /// is unread.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Counter {
     pub next: u64,
-    /// One above the last fence that this store signed and has passed.
-    pub past_fence: u64,
+    /// Each change draws it anew, so a store that goes back and then does the same again does not look unchanged.
+    revision: u64,
     /// In the order of their sequences.
     pub unread: Vec<Run>,
     /// That of the sequence `next`.
     era: Era,
-    /// Until there are any, no order looks for them.
-    pub has_strays: bool,
     /// Whether a release that signed no tags has used the store.
     pub has_old_orders: bool,
     /// The counter that format 1 left.
@@ -64,7 +62,8 @@ impl Counter {
 
     /// The number in front makes it longer than that of any earlier format.
     pub fn write(&self) -> (Key, Option<Value>) {
-        (Self::key(), Some(codec::encode(&(u64::from(FORMAT), self))))
+        let revised = Self { revision: crate::tag::random(), ..self.clone() };
+        (Self::key(), Some(codec::encode(&(u64::from(FORMAT), revised))))
     }
 
     pub async fn read(store: &Store) -> Result<Self, Error> {
@@ -72,19 +71,21 @@ impl Counter {
     }
 
     pub async fn lock(store: &Store) -> Result<(Transaction, Self), Error> {
-        let transaction = store.begin(Lock::Signing).await?;
+        let transaction = store.begin(Lock::Counter).await?;
         let stored = transaction.get_many(vec![Self::key()]).await?.pop().flatten();
         Ok((transaction, Self::decode(stored)?))
     }
 
-    /// Moves past a fence of this store's, which leaves all that it skips unread.
-    pub fn pass(&mut self, fence: u64) {
-        if self.next <= fence {
-            let era = std::mem::replace(&mut self.era, Era::Keyed);
-            self.unread.push(Run { first: self.next, end: fence + 1, era, is_missing: false });
-            self.next = fence + 1;
+    /// Moves past a fence that has decided all that earlier releases signed, which leaves all that it skips unread.
+    pub async fn pass(store: &Store, fence: u64) -> Result<(), Error> {
+        let (transaction, mut counter) = Self::lock(store).await?;
+        if counter.next > fence {
+            return transaction.commit([].into()).await;
         }
-        self.past_fence = self.past_fence.max(fence + 1);
+        let era = std::mem::replace(&mut counter.era, Era::Keyed);
+        counter.unread.push(Run { first: counter.next, end: fence + 1, era, is_missing: false });
+        counter.next = fence + 1;
+        transaction.commit([counter.write()].into()).await
     }
 
     /// The first unread run that the endpoints may have.
@@ -103,8 +104,11 @@ impl Counter {
 
     /// Replaces the counter of an earlier format. A gateway of that format which still runs cannot read the result, and so signs no more.
     pub async fn migrate(store: &Store) -> Result<(), Error> {
-        let transaction = store.begin(Lock::Signing).await?;
+        let transaction = store.begin(Lock::Counter).await?;
         let stored = transaction.get_many(vec![Self::key()]).await?.pop().flatten();
+        if stored.as_ref().is_some_and(|bytes| bytes.len() > MAX_FORMAT_2_BYTES) {
+            return transaction.commit([].into()).await;
+        }
         let had_strays = !store.scan(under(Table::OldStrays.key(&[]), None), 1).await?.is_empty();
         transaction.commit([Self::of_any_format(stored, had_strays)?.write()].into()).await
     }
@@ -127,14 +131,9 @@ impl Counter {
     }
 
     fn of_format_2(bytes: &[u8]) -> Result<Self, Error> {
-        let (next, past_fence, unread_from, is_keyless, has_strays, migrated_at): (
-            _,
-            _,
-            Option<u64>,
-            _,
-            _,
-            _,
-        ) = codec::decode(bytes)?;
+        type Fields = (u64, u64, Option<u64>, bool, bool, u64);
+        let (next, past_fence, unread_from, is_keyless, _has_strays, migrated_at): Fields =
+            codec::decode(bytes)?;
         let era_at = |sequence| match sequence {
             0 => Era::BeforeFences,
             _ if is_keyless => Era::Keyless,
@@ -144,7 +143,7 @@ impl Counter {
         // It may have migrated a store of format 1, and not fenced since.
         let era = if past_fence == 0 && next > 0 { Era::Keyless } else { era_at(next) };
         let unread = Vec::from_iter(unread_from.map(run));
-        Ok(Self { next, past_fence, unread, era, has_strays, has_old_orders: true, migrated_at })
+        Ok(Self { next, revision: 0, unread, era, has_old_orders: true, migrated_at })
     }
 }
 

@@ -1,39 +1,28 @@
 //! Reads the [unread runs](Run) of the client's sequences from the log, and adds their requests to the [strays].
 //!
-//! No key pays twice for want of this, since the ledger guards the keys. It spares a look-up the entry that asking the ledger takes,
-//! shows the keys of a renamed caller, and finds the old requests that the import needs. So it passes what no endpoint has, and
-//! comes back to that.
+//! It passes what no endpoint has, and comes back to that at the import's next attempt.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_client::{Client, VerifiedReceipt};
 use epochal_protocol::limits::FENCE_STEP;
-use epochal_protocol::{Operation, Outcome, Request, codec};
+use epochal_protocol::{Operation, Outcome, Request, RequestId, Sender, Sequence, codec};
 use futures_util::future::join_all;
-use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
 
-use crate::counter::{Counter, Era, Run};
+use super::counter::{Counter, Era, Run};
+use super::strays;
 use crate::error::Error;
 use crate::ledger::{is_missing, receipt_unless_missing};
-use crate::metrics::Metrics;
 use crate::order::State;
-use crate::recovery::stops_all;
-use crate::signed::{Signed, request_of, sequence_of};
-use crate::signer::Signer;
+use crate::signed::{Signed, request_of, sequence_of, stops_all};
 use crate::store::keys::{Key, Table, under};
 use crate::store::transactions::Store;
-use crate::{strays, tag};
+use crate::tag;
 
 /// The most receipts that are fetched at once, and recorded in one commit.
 const BATCH: usize = 256;
 const SCAN_PAGE: usize = 4096;
-/// Another gateway of the store may have left a run.
-const POLL_GAP: Duration = Duration::from_secs(1);
-/// How often the first request of each missing run is asked for again.
-const MISSING_GAP: Duration = Duration::from_secs(10);
 /// How long each receipt is asked for in the search for the end of a missing run. A slow answer only makes the run look shorter.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 const SAMPLES: u64 = 64;
@@ -41,8 +30,7 @@ const SAMPLES: u64 = 64;
 pub struct Reader {
     pub store: Store,
     pub client: Client,
-    pub signer: Signer,
-    pub metrics: Arc<Metrics>,
+    pub sender: Sender,
 }
 
 /// The sequences of the orders that a store of format 1 has, as far as they have been scanned. Those are no strays.
@@ -55,31 +43,24 @@ struct Migrated {
 }
 
 impl Reader {
-    /// Reads for good. `fenced` tells it that this process has left a run.
-    pub async fn run(self, fenced: Arc<Notify>) {
-        let (mut migrated, mut retry_at) = (Migrated::default(), Instant::now());
+    /// Reads all that the endpoints have, and returns the counter as that left it.
+    pub async fn read_all(&self) -> Result<Counter, Error> {
+        self.retry(&Counter::read(&self.store).await?.unread).await?;
+        let mut migrated = Migrated::default();
         loop {
-            let step = async {
-                let counter = Counter::read(&self.store).await?;
-                if let Some(run) = counter.run_to_read() {
-                    return self.read(run, counter.migrated_at, &mut migrated).await.map(|()| true);
-                }
-                if Instant::now() >= retry_at {
-                    retry_at = Instant::now() + MISSING_GAP;
-                    self.retry(&counter.unread).await?;
-                }
-                Ok(false)
-            };
-            let has_read = step.await.inspect_err(|error| tracing::warn!(%error, "cannot read the log"));
-            if has_read != Ok(true) {
-                _ = timeout(POLL_GAP, fenced.notified()).await;
-            }
+            let counter = Counter::read(&self.store).await?;
+            let Some(run) = counter.run_to_read() else { return Ok(counter) };
+            self.read(run, counter.migrated_at, &mut migrated).await?;
         }
     }
 
-    async fn retry(&self, missing: &[Run]) -> Result<(), Error> {
-        for &run in missing {
-            if let Ok(Some(_)) = self.client.receipt(self.signer.id(run.first), SAMPLE_TIMEOUT).await {
+    fn id(&self, sequence: u64) -> RequestId {
+        RequestId { sender: self.sender, sequence: Sequence(sequence) }
+    }
+
+    async fn retry(&self, unread: &[Run]) -> Result<(), Error> {
+        for &run in unread.iter().filter(|run| run.is_missing) {
+            if let Ok(Some(_)) = self.client.receipt(self.id(run.first), SAMPLE_TIMEOUT).await {
                 self.record(run, &[Run { is_missing: false, ..run }], &[]).await?;
             }
         }
@@ -87,7 +68,7 @@ impl Reader {
     }
 
     async fn receipt(&self, sequence: u64) -> Result<Option<VerifiedReceipt>, Error> {
-        receipt_unless_missing(&self.client, self.signer.id(sequence)).await
+        receipt_unless_missing(&self.client, self.id(sequence)).await
     }
 
     /// Reads the start of a run.
@@ -103,7 +84,7 @@ impl Reader {
         let mut unread = (run.first..run.end).filter(|each| !migrated.sequences.contains(each));
         let Some(first) = unread.next() else { return self.record(run, &[], &[]).await };
         let Some(receipt) = self.receipt(first).await? else { return self.set_aside(run, first).await };
-        let mut rest = unread.filter(|&each| !receipt.entry.fences(self.signer.id(each)));
+        let mut rest = unread.filter(|&each| !receipt.entry.fences(self.id(each)));
         let (batch, mut end) = (Vec::from_iter(rest.by_ref().take(BATCH)), rest.next().unwrap_or(run.end));
         let mut read = vec![(first, receipt)];
         for (&sequence, answer) in batch.iter().zip(join_all(batch.iter().map(|&it| self.receipt(it))).await)
@@ -146,7 +127,7 @@ impl Reader {
     /// Marks as missing the part of a run that begins at `first` and of which no sample is to be had. It may have held any fence.
     async fn set_aside(&self, run: Run, first: u64) -> Result<(), Error> {
         let lacks = |sequence| async move {
-            let answer = self.client.receipt(self.signer.id(sequence), SAMPLE_TIMEOUT).await;
+            let answer = self.client.receipt(self.id(sequence), SAMPLE_TIMEOUT).await;
             answer.is_err_and(|error| is_missing(&error))
         };
         let (mut last, mut end) = (first, run.end);
@@ -171,18 +152,8 @@ impl Reader {
         };
         counter.unread.splice(at..=at, left.iter().copied().filter(|run| run.first < run.end));
         let mut writes = strays::add(&transaction, found).await?;
-        counter.has_strays |= !writes.is_empty();
         writes.extend([counter.write()]);
-        transaction.commit(writes).await?;
-        if !found.is_empty() {
-            tracing::warn!(
-                from = run.first,
-                count = found.len(),
-                "read requests that this store did not sign"
-            );
-        }
-        self.metrics.strays.inc_by(found.len() as u64);
-        Ok(())
+        transaction.commit(writes).await
     }
 }
 

@@ -1,0 +1,125 @@
+//! Puts this process's overdue flights in the [journal](super::journal), and makes flights of the rows that it finds there.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_protocol::codec;
+use tokio::time::sleep;
+
+use super::Outbox;
+use super::flight::{End, Flight, Stage};
+use super::journal::{Row, row_key};
+use crate::error::Error;
+use crate::signed::{Keyed, Signed};
+use crate::store::keys::{Key, Table, under};
+use crate::tag::{Purpose, Trailer};
+
+/// The most rows that one sweep reads.
+const PAGE: usize = 4096;
+/// The time between sweeps. A younger row is left to the gateway that wrote it.
+const SWEEP_GAP: Duration = Duration::from_secs(1);
+
+impl Outbox {
+    /// Has every gateway send an order that an earlier release left pending.
+    pub async fn journal_old(&self, key: &Keyed, signed: Signed) -> Result<(), Error> {
+        self.journal.put(key, None, signed).await
+    }
+
+    /// Gives a flight its row, if it has a sequence to show.
+    pub(super) async fn write_row(&self, flight: &Flight) -> Result<(), Error> {
+        let Some(signed) = self.pending(flight) else { return Ok(()) };
+        let written = signed.request.id();
+        self.journal.put(&flight.key, flight.draft.unless.clone(), signed).await?;
+        self.metrics.journaled.inc();
+        flight.advance(|stage| stage.is_journaled = true);
+        if flight.stage().end.is_some() {
+            self.journal.delete(flight);
+        } else if flight.stage().request.as_ref().is_some_and(|request| request.id() != written) {
+            self.update_row(flight);
+        }
+        Ok(())
+    }
+
+    /// Puts a flight's new request in its row, so that whoever goes on with it sees a void of the sequence that its caller is told.
+    pub(super) fn update_row(&self, flight: &Flight) {
+        if let Some(signed) = self.pending(flight) {
+            drop(self.journal.put(&flight.key, flight.draft.unless.clone(), signed));
+        }
+    }
+
+    pub(super) async fn has_row(&self, flight: &Flight) -> Result<bool, Error> {
+        Ok(self.store.get(row_key(&flight.key, flight.draft.unless.as_ref())).await?.is_some())
+    }
+
+    /// The key's order in the journal, which this process then sends too.
+    pub(super) async fn adopt_key(self: &Arc<Self>, key: &Keyed) -> Result<Option<Signed>, Error> {
+        let Some((_, stored)) = self.store.scan(under(row_key(key, None), None), 1).await?.pop() else {
+            return Ok(None);
+        };
+        let row: Row = codec::decode(&stored)?;
+        let signed = row.signed.clone();
+        self.adopt(row);
+        Ok(Some(signed))
+    }
+
+    /// Says whether that began a flight.
+    fn adopt(self: &Arc<Self>, Row { place, unless, signed, .. }: Row) -> bool {
+        let Some(key) = Keyed::at(self.tags(), place) else { return false };
+        // An earlier release signed no tag.
+        let trailer = Trailer::of(&signed.request).unwrap_or_else(|| {
+            key.tag.trailer(
+                key.tag.purpose_of(&signed.request).unwrap_or(Purpose::order(signed.request.deadline())),
+            )
+        });
+        let draft = crate::signed::Draft { unless, ..signed.draft(Some(trailer)) };
+        let flight = Flight::new(key, draft.into(), Stage::journaled(signed.request.clone()));
+        if self.flights.add(&flight) {
+            self.launch(vec![flight], signed.is_signed().then_some(signed.request));
+            return true;
+        }
+        let seat = self.flights.watch(&flight.key);
+        if seat.is_some_and(|seat| matches!(seat.flight.stage().end, Some(End::Decided(_)))) {
+            self.journal.delete(&flight);
+        }
+        false
+    }
+
+    /// Sends whatever has been pending for a while. Its gateway may have gone.
+    pub(super) async fn sweep(self: Arc<Self>) {
+        let mut after = None;
+        loop {
+            let adopted = self.adopt_page(&mut after, SWEEP_GAP).await;
+            if adopted.inspect_err(|error| tracing::warn!(%error, "orders may be pending")) != Ok(true)
+                || after.is_none()
+            {
+                sleep(SWEEP_GAP).await;
+            }
+        }
+    }
+
+    /// Adopts those of the next rows that are so old, moves on, and says whether any was new to this process.
+    pub(super) async fn adopt_page(
+        self: &Arc<Self>,
+        after: &mut Option<Key>,
+        age: Duration,
+    ) -> Result<bool, Error> {
+        let is_first = after.is_none();
+        let rows = self.store.scan(under(Table::Journal.key(&[]), after.take()), PAGE).await?;
+        *after = rows.get(PAGE - 1).map(|(key, _)| key.clone());
+        let (now, mut overdue, mut has_adopted) = (epochal_client::now(), 0, false);
+        for (key, stored) in rows {
+            match codec::decode::<Row>(&stored) {
+                Ok(row) if u128::from(row.written.0.abs_diff(now.0)) < age.as_micros() => continue,
+                Ok(row) => has_adopted |= self.adopt(row),
+                Err(damaged) => {
+                    tracing::warn!(key = %key.escape_ascii(), %damaged, "a pending order cannot be read")
+                }
+            }
+            overdue += 1;
+        }
+        if is_first {
+            self.metrics.overdue.set(overdue);
+        }
+        Ok(has_adopted)
+    }
+}

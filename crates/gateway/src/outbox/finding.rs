@@ -1,0 +1,109 @@
+//! Looks a key up: among this process's flights, in the journal, and then in the ledger.
+//!
+//! A *probe* shows that a key is free, and will stay so whatever calls have ended. It asks the ledger, and if another process may have
+//! a request on its way, it then commits a fence over every claimed block and asks again.
+
+use std::sync::Arc;
+
+use epochal_client::VerifiedReceipt;
+use epochal_protocol::{KeyTag, codec};
+use futures_util::future::try_join_all;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Outbox, Standing};
+use crate::error::Error;
+use crate::first;
+use crate::order::State;
+use crate::signed::{Keyed, Signed};
+
+/// What it means that a key is not found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Certainty {
+    /// It was not used or pending when the look-up began. A request of a gateway that has died may still use it.
+    SoFar,
+    /// No call that had ended by then will ever use it.
+    Final,
+}
+
+impl Outbox {
+    /// The key's request, unless it has none. If that is pending, it waits as [`Self::place`] does.
+    pub async fn find(
+        self: &Arc<Self>,
+        key: &Keyed,
+        certainty: Certainty,
+        until: Instant,
+    ) -> Result<Option<Standing>, Error> {
+        if let Some(standing) = self.at_hand(key, certainty, until).await? {
+            return Ok(Some(standing));
+        }
+        let past = self.gate.pass().await?;
+        let tags = Vec::from_iter([key.tag.whole].into_iter().chain(past.aliases(self.tags(), key)));
+        let floor = self.claims.floor();
+        let mut found = self.ask_any(&tags).await?;
+        if found.is_none() && certainty == Certainty::Final && self.claims.stop_unknown(floor).await? {
+            found = self.ask(key.tag.whole).await?;
+        }
+        match found {
+            Some(receipt) => Ok(Some(self.first_of(key, receipt).await?.into())),
+            None => Ok(None),
+        }
+    }
+
+    /// The same as far as this process and the store can tell.
+    pub async fn at_hand(
+        self: &Arc<Self>,
+        key: &Keyed,
+        certainty: Certainty,
+        until: Instant,
+    ) -> Result<Option<Standing>, Error> {
+        if self.gate.past().is_none()
+            && let Some(old) = self.unimported(key, until).await?
+        {
+            return Ok(Some(old.into()));
+        }
+        if let Some(standing) = self.watch(key, until).await? {
+            return Ok(Some(standing));
+        }
+        if certainty == Certainty::Final {
+            self.store.await_journal_writes().await?;
+        }
+        let Some(journaled) = self.adopt_key(key).await? else { return Ok(None) };
+        Ok(Some(self.watch(key, until).await?.unwrap_or(journaled.into())))
+    }
+
+    async fn watch(&self, key: &Keyed, until: Instant) -> Result<Option<Standing>, Error> {
+        match self.flights.watch(key) {
+            Some(seat) => self.await_seat(&seat, until).await,
+            None => Ok(None),
+        }
+    }
+
+    /// The receipt of a question about the first of these tags that is used.
+    pub(super) async fn ask_any(&self, tags: &[KeyTag]) -> Result<Option<VerifiedReceipt>, Error> {
+        Ok(try_join_all(tags.iter().map(|&tag| self.ask(tag))).await?.into_iter().flatten().next())
+    }
+
+    /// The request that used a key, given the receipt of a repeat. The store has more of an old order than the log does.
+    pub(super) async fn first_of(&self, key: &Keyed, repeat: VerifiedReceipt) -> Result<Signed, Error> {
+        match self.old_order(key).await {
+            Ok(Some(old)) if old.state != State::Pending => Ok(old),
+            _ => first::follow(&self.client, repeat).await,
+        }
+    }
+
+    /// The answer for a key of an earlier release while the import runs. One that is pending waits for that to end.
+    pub(super) async fn unimported(&self, key: &Keyed, until: Instant) -> Result<Option<Signed>, Error> {
+        let old = self.old_order(key).await?;
+        let is_pending = old.as_ref().is_some_and(|old| old.state == State::Pending);
+        let is_imported = is_pending && matches!(timeout_at(until, self.gate.pass()).await, Ok(Ok(_)));
+        Ok(old.filter(|_| !is_imported))
+    }
+
+    /// The order that an earlier release stored under a key. Once the import is done, one that is pending there says nothing.
+    pub(super) async fn old_order(&self, key: &Keyed) -> Result<Option<Signed>, Error> {
+        if self.gate.past().is_some_and(|past| !past.has_old_orders) {
+            return Ok(None);
+        }
+        Ok(self.store.get(key.place.clone()).await?.map(|stored| codec::decode(&stored)).transpose()?)
+    }
+}
