@@ -139,7 +139,7 @@ impl Desk {
         Stamp { id: self.gateway.delivery_ids().of(event.id()), time: event.time }
     }
 
-    /// Does work that seldom waits on all cores, and gives the results in order.
+    /// Does work on all cores, and gives the results in order. The items wait together, so that their reads share statements.
     pub fn each<T: Send + 'static, R: Send + 'static, F>(
         &self,
         items: Vec<T>,
@@ -150,7 +150,8 @@ impl Desk {
     {
         let tasks = stream::iter(items).chunks(ITEMS_PER_TASK).map(move |part| {
             let desk = self.clone();
-            tokio::spawn(stream::iter(part).then(move |item| work(desk.clone(), item)).collect::<Vec<_>>())
+            let works = stream::iter(part).map(move |item| work(desk.clone(), item));
+            tokio::spawn(works.buffered(ITEMS_PER_TASK).collect::<Vec<_>>())
         });
         let lost = |why: JoinError| vec![Err(Error::Unavailable(why.to_string()))];
         tasks.buffered(TASKS_AT_ONCE).flat_map(move |done| stream::iter(done.unwrap_or_else(lost)))

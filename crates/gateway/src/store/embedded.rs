@@ -78,7 +78,7 @@ impl Embedded {
         direction: Direction,
         limit: usize,
     ) -> Result<Vec<(Key, Value)>> {
-        let (store, is_small) = (self.clone(), range.start.starts_with(&Table::References.key(&[])));
+        let (store, is_small) = (self.clone(), Table::has_short_runs(&range.start));
         let read =
             |row: fjall::Guard| Ok(row.into_inner().map(|(key, value)| (key.to_vec(), value.to_vec()))?);
         let rows = move || match store.view(&range.start) {

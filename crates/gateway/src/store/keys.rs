@@ -111,6 +111,11 @@ impl Table {
         tables.iter().any(|&table| key[0] == table as u8)
     }
 
+    /// Whether a scan that begins at this key nearly always finds few rows, or none.
+    pub fn has_short_runs(key: &[u8]) -> bool {
+        [Self::References, Self::Gaps].iter().any(|&table| key[0] == table as u8)
+    }
+
     pub fn key(self, parts: &[&[u8]]) -> Key {
         let mut key = Vec::with_capacity(1 + parts.iter().map(|part| part.len()).sum::<usize>());
         key.push(self as u8);

@@ -3,6 +3,7 @@
 mod count_file;
 mod database;
 mod embedded;
+mod grouping;
 pub mod keys;
 mod postgres;
 mod postgres_login;

@@ -9,7 +9,8 @@ use deadpool::managed::{self, PoolError};
 use futures_util::future::try_join;
 use tokio_postgres::SimpleQueryMessage;
 
-use crate::store::keys::{Direction, Key, Lock, Value, Writes};
+use crate::store::grouping::{Found, Group, Grouping, Rows, Scan};
+use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
 use crate::store::postgres_login::Hosts;
 use crate::timer::within;
 
@@ -43,6 +44,14 @@ const SCAN: &str = "(SELECT key, value FROM epochal_gateway WHERE key >= $1 AND 
                     UNION ALL SELECT key, value FROM epochal_gateway WHERE key = ANY($4) ORDER BY key";
 const SCAN_BACK: &str = "(SELECT key, value FROM epochal_gateway WHERE key >= $1 AND key < $2 ORDER BY key DESC LIMIT $3) \
                          UNION ALL SELECT key, value FROM epochal_gateway WHERE key = ANY($4) ORDER BY key DESC";
+/// Many ranges and single keys. The rows of those have the number 0.
+const GROUP: &str = "SELECT nth, key, value FROM unnest($1::bytea[], $2::bytea[], $3::bigint[]) \
+                     WITH ORDINALITY AS ranges (low, high, most, nth), \
+                     LATERAL (SELECT * FROM epochal_gateway WHERE key >= low AND key < high ORDER BY key LIMIT most) AS found \
+                     UNION ALL SELECT 0, key, value FROM unnest($4::bytea[]) AS keys (wanted), \
+                     LATERAL (SELECT * FROM epochal_gateway WHERE key = wanted LIMIT 1) AS found";
+/// A read of more keys than this has a statement of its own, so as not to hold up the small ones.
+const MAX_GROUPED_KEYS: usize = 64;
 const WRITE: &str = "WITH deleted AS (DELETE FROM epochal_gateway WHERE key = ANY($1)) \
                      INSERT INTO epochal_gateway SELECT * FROM unnest($2::bytea[], $3::bytea[]) \
                      ON CONFLICT (key) DO UPDATE SET value = excluded.value";
@@ -53,6 +62,7 @@ pub struct Postgres {
     /// Whose store it is. The table bears this as its comment, which every login can read.
     label: Arc<str>,
     waiting: Arc<tokio::sync::Semaphore>,
+    grouping: Grouping,
 }
 
 /// A connection that is closed unless it is released, since after a failure it may be stuck, or within a transaction.
@@ -71,6 +81,7 @@ impl Postgres {
                         pool,
                         label: label.into(),
                         waiting: Arc::new(tokio::sync::Semaphore::new(CONNECTIONS / 4)),
+                        grouping: Grouping::default(),
                     });
                 }
                 Err(PoolError::Backend(error)) if error.may_pass() => {
@@ -136,6 +147,9 @@ impl Postgres {
     }
 
     pub async fn get_many(&self, keys: Vec<Key>) -> Result<Vec<Option<Value>>> {
+        if keys.len() <= MAX_GROUPED_KEYS {
+            return Ok(self.read_in_group(None, keys).await?.1);
+        }
         self.read(|connection| async move { connection.get_many(keys).await }).await
     }
 
@@ -146,8 +160,23 @@ impl Postgres {
         limit: usize,
         others: Vec<Key>,
     ) -> Result<Vec<(Key, Value)>> {
+        if matches!(direction, Direction::Up) && Table::has_short_runs(&range.start) {
+            let (mut rows, values) = self.read_in_group(Some((range, limit)), others.clone()).await?;
+            rows.extend(others.into_iter().zip(values).filter_map(|(key, value)| Some((key, value?))));
+            rows.sort();
+            return Ok(rows);
+        }
         self.read(move |connection| async move { connection.scan(range, direction, limit, others).await })
             .await
+    }
+
+    async fn read_in_group(&self, scan: Option<Scan>, keys: Vec<Key>) -> Result<(Rows, Vec<Option<Value>>)> {
+        let store = self.clone();
+        let run = move |group| {
+            let store = store.clone();
+            async move { store.read(|connection| async move { connection.read_group(group).await }).await }
+        };
+        self.grouping.read(scan, keys, run).await
     }
 
     /// Reads in a task of its own. A caller that stops polling would otherwise keep a connection, or its turn for one, from all others.
@@ -230,6 +259,22 @@ impl Connection {
         let (scan, limit) = (self.prepare_cached(scan).await?, i64::try_from(limit).unwrap_or(i64::MAX));
         let rows = self.query(&scan, &[&range.start, &range.end, &limit, &others]).await?;
         rows.iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect()
+    }
+
+    async fn read_group(&self, Group { scans, keys }: Group) -> Result<Found> {
+        let (lows, highs): (Vec<_>, Vec<_>) =
+            scans.iter().map(|(range, _)| (&range.start, &range.end)).unzip();
+        let limits = Vec::from_iter(scans.iter().map(|&(_, limit)| i64::try_from(limit).unwrap_or(i64::MAX)));
+        let (statement, keys) = (self.prepare_cached(GROUP).await?, Vec::from_iter(keys));
+        let (mut scanned, mut values): Found = (vec![Rows::new(); scans.len()], Default::default());
+        for row in self.query(&statement, &[&lows, &highs, &limits, &keys]).await? {
+            let (key, value) = (row.try_get(1)?, row.try_get(2)?);
+            match usize::try_from(row.try_get::<_, i64>(0)?)?.checked_sub(1) {
+                Some(nth) => scanned.get_mut(nth).context("a row is of no range")?.push((key, value)),
+                None => _ = values.insert(key, value),
+            }
+        }
+        Ok((scanned, values))
     }
 
     /// The server's process that answers it.
