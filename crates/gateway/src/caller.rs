@@ -68,6 +68,11 @@ impl Caller {
         self.0.reaches_all || self.0.clients.contains(&owner) || self.0.accounts.contains(&account)
     }
 
+    /// Whether it stands for the whole bank.
+    pub(crate) fn reaches_all(&self) -> bool {
+        self.0.reaches_all
+    }
+
     /// The accounts that it was given one by one.
     pub(crate) fn accounts(&self) -> &BTreeSet<AccountId> {
         &self.0.accounts

@@ -312,7 +312,7 @@ impl Gateway {
         has_predecessor || outbox.gate.past().is_some_and(|past| past.has(&PastMark::FormerStores))
     }
 
-    /// The cursor up to which the store has all the caller's events.
+    /// The cursor up to which the stream has all the caller's events.
     pub async fn horizon(&self, caller: &Caller) -> Result<Cursor, Error> {
         self.0.stream.horizon(caller).await
     }

@@ -72,6 +72,12 @@ impl Metrics {
         }
     }
 
+    /// Counts events that have been stored, of which the last has this cursor.
+    pub fn on_events(&self, count: usize, last: Option<u64>) {
+        self.events.inc_by(count as u64);
+        self.cursor.set(self.cursor.get().max(last.unwrap_or(0) as i64));
+    }
+
     pub fn text(&self) -> String {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.registry)

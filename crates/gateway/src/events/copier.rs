@@ -3,6 +3,9 @@
 //! A feed's position is written with its events, under one lock. So each event is stored once and in order, however many gateways copy it.
 //! The feeds are copied abreast, since a caller gets no event before all its feeds have come so far. One that has *stalled* at
 //! an entry which no endpoint has is left out, so that it holds up only its own callers.
+//!
+//! Once the store has all feeds up to the same position, the copier is *live*: it adds events to [memory](crate::events::recent), and a
+//! [`Writer`] stores them. A gap, a new feed or a failure ends that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,7 +23,9 @@ use crate::events::asking::keep_asking;
 use crate::events::event::Event;
 use crate::events::gaps::{self, Page};
 use crate::events::numbers;
+use crate::events::recent::Recent;
 use crate::events::stream::{Asked, Progress, Stream, gone_back};
+use crate::events::writer::Writer;
 use crate::ledger::{Ledger, too_few_answers};
 use crate::metrics::Metrics;
 use crate::store::keys::{Lock, Table, Writes, count};
@@ -29,6 +34,8 @@ use crate::store::keys::{Lock, Table, Writes, count};
 const BUSY_GAP: Duration = Duration::from_millis(20);
 const BUSY_FOR: Duration = Duration::from_secs(2);
 const IDLE_GAP: Duration = Duration::from_millis(200);
+/// The pause between rounds while the copier is not live.
+const ROUND_GAP: Duration = Duration::from_millis(50);
 const FAILURE_GAP: Duration = Duration::from_secs(1);
 /// Events are committed once there are so many, even if the feed has more.
 const MAX_BATCH: usize = 512;
@@ -60,6 +67,25 @@ impl Source {
     }
 }
 
+type Sources = BTreeMap<ClientId, Source>;
+
+/// The position that every feed has reached.
+fn through(sources: &Sources) -> Option<Position> {
+    sources.values().map(|source| source.feed.through()).min()
+}
+
+/// The feeds to read next. One that is ahead of the others waits for them, which bounds the events in memory.
+fn lagging(sources: &mut Sources, through: Position, goal: Position) -> Vec<(&ClientId, &mut Source)> {
+    let is_due =
+        |source: &Source| source.feed.through() < goal && source.ready(through) == source.events.len();
+    sources.iter_mut().filter(|(_, source)| is_due(source)).collect()
+}
+
+enum Round {
+    Copied,
+    WasLive,
+}
+
 impl Copier {
     pub async fn run(self) {
         // The last feed is kept, since it holds the connections open.
@@ -77,71 +103,138 @@ impl Copier {
     }
 
     async fn copy_rounds(mut self) {
-        let (mut sources, mut busy_until) = (BTreeMap::new(), Instant::now());
-        let (mut asked, mut grown) = (self.stream.asked.subscribe(), self.stream.grown.subscribe());
+        let (mut sources, mut asked) = (BTreeMap::new(), self.stream.asked.subscribe());
         let (mut stalled, mut retries) = (BTreeMap::new(), JoinSet::new());
         loop {
             while let Some(owner) = retries.try_join_next() {
                 stalled.remove(&owner.expect("a retry does not panic"));
             }
-            let Asked { last: as_of, confirmed, has_failed } = *asked.borrow_and_update();
-            if let Err(error) = self.round(&mut sources, &stalled).await {
-                tracing::warn!(%error, "cannot read new events");
-                self.stream.progress.send_modify(|progress| progress.failure = Some(error));
-                // A feed may have gone past events that were not stored.
-                for (owner, source) in std::mem::take(&mut sources) {
-                    if let Some(why) = source.stall {
-                        stalled.insert(owner, why);
-                        retries.spawn(gaps::await_page(self.stream.store.clone(), owner, source.feed));
-                    }
+            let before = *asked.borrow_and_update();
+            match self.round(&mut sources, &stalled).await {
+                Ok(Round::Copied) => {
+                    self.report(before, &stalled);
+                    _ = timeout(ROUND_GAP, asked.changed()).await;
                 }
-                sleep(FAILURE_GAP).await;
-                continue;
+                Ok(Round::WasLive) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot read new events");
+                    self.stream.progress.send_modify(|progress| progress.failure = Some(error));
+                    // A feed may have gone past events that were not stored.
+                    for (owner, source) in std::mem::take(&mut sources) {
+                        if let Some(why) = source.stall {
+                            stalled.insert(owner, why);
+                            retries.spawn(gaps::await_page(self.stream.store.clone(), owner, source.feed));
+                        }
+                    }
+                    sleep(FAILURE_GAP).await;
+                }
             }
-            self.stream.progress.send_replace(Progress {
-                as_of,
-                confirmed,
-                stalled: stalled.clone(),
-                failure: has_failed.then(too_few_answers),
-            });
-            if let Some(as_of) = as_of
-                && stalled.is_empty()
-            {
-                let clock = Duration::from_micros(epochal_client::now().0);
-                self.metrics.events_as_of.set(clock.saturating_sub(as_of.elapsed()).as_secs() as i64);
-            }
-            let now = Instant::now();
-            if grown.borrow_and_update().has_changed() {
-                busy_until = now + BUSY_FOR;
-            }
-            _ = timeout(if now < busy_until { BUSY_GAP } else { IDLE_GAP }, asked.changed()).await;
         }
     }
 
-    /// Looks for the accounts whose owners are unknown, in a ledger that is no older than `seen`.
-    async fn find_owners(&mut self, seen: Position) -> Result<(), Error> {
-        let found = try_join_all(self.accounts.iter().map(|&account| self.ledger.account(account))).await?;
-        let mut owners = self.stream.owners.write();
-        let mut has_grown = !found.is_empty() && owners.unopened_before <= seen;
-        owners.unopened_before = seen.next();
-        for (account, found) in self.accounts.clone().into_iter().zip(found) {
-            if let Some((owner, _)) = found {
-                self.owners.insert(owner);
-                self.accounts.remove(&account);
-                owners.known.insert(account, owner);
-                has_grown = true;
-            }
+    /// Says that the stream has all that the endpoints had told of, apart from the stalled feeds.
+    fn report(&self, asked: Asked, stalled: &BTreeMap<ClientId, Error>) {
+        let Asked { last: as_of, confirmed, has_failed } = asked;
+        let (stalled, failure) = (stalled.clone(), has_failed.then(too_few_answers));
+        if let Some(as_of) = as_of.filter(|_| stalled.is_empty()) {
+            let clock = Duration::from_micros(epochal_client::now().0);
+            self.metrics.events_as_of.set(clock.saturating_sub(as_of.elapsed()).as_secs() as i64);
         }
+        self.stream.progress.send_replace(Progress { as_of, confirmed, stalled, failure });
+    }
+
+    /// Is live for as long as it can be. The store then has all that memory had, unless it has failed.
+    async fn be_live(&mut self, sources: &mut Sources, from: Position) -> Result<(), Error> {
+        let (stream, metrics) = (self.stream.clone(), self.metrics.clone());
+        let mut writer = Writer { stream, metrics, owners: sources.keys().copied().collect(), stored: from };
+        *self.stream.recent.write() = Some(Recent::new(from));
+        let (followed, written) = tokio::select! {
+            failure = writer.run() => (Ok(()), Err(failure)),
+            followed = self.follow(sources) => (followed, Ok(())),
+        };
+        let written = if written.is_ok() { writer.finish().await } else { written };
+        let mut recent = self.stream.recent.write();
+        let end = recent.take().expect("only this ends it").end_of_events();
+        for (&owner, source) in sources {
+            // No reader may now be given less than memory had.
+            self.stream.has_reached(owner, end);
+            source.from = end;
+        }
+        self.stream.written.send_replace(());
+        followed.and(written)
+    }
+
+    /// Adds the feeds' events to memory. It returns at a gap, or when another feed is to be followed.
+    async fn follow(&mut self, sources: &mut Sources) -> Result<(), Error> {
+        let (stream, no_stalls) = (self.stream.clone(), BTreeMap::new());
+        let (mut asked, mut written, mut busy_until) =
+            (stream.asked.subscribe(), stream.written.subscribe(), Instant::now());
+        loop {
+            let (before, goal) = (*asked.borrow_and_update(), self.ledger.client().seen());
+            let found = self.look_for_owners().await?;
+            if found.iter().any(|(_, owner)| !self.owners.contains(owner)) {
+                return Ok(());
+            }
+            self.note_owners(found, goal);
+            let mut due = Vec::from_iter(sources.iter_mut());
+            loop {
+                self.read_pages(due).await?;
+                if sources.values().any(|source| !source.gaps.is_empty()) {
+                    return Ok(());
+                }
+                let through = through(sources).unwrap_or(goal);
+                if self.publish(sources, through) {
+                    busy_until = Instant::now() + BUSY_FOR;
+                }
+                _ = written.wait_for(|()| !stream.recent.read().as_ref().is_some_and(Recent::is_full)).await;
+                if through >= goal {
+                    break;
+                }
+                due = lagging(sources, through, goal);
+            }
+            self.report(before, &no_stalls);
+            _ = timeout(if Instant::now() < busy_until { BUSY_GAP } else { IDLE_GAP }, asked.changed()).await;
+        }
+    }
+
+    /// Moves the events through a position to memory, and says whether there were any.
+    fn publish(&self, sources: &mut Sources, through: Position) -> bool {
+        let mut events = Vec::new();
+        for source in sources.values_mut() {
+            events.extend(source.events.drain(..source.ready(through)).map(Arc::new));
+        }
+        events.sort_by_key(|event| event.cursor);
+        let has_grown = !events.is_empty();
+        self.stream.recent.write().as_mut().expect("the copier is live").extend(events, through.next());
+        self.stream.grown.send_if_modified(|()| has_grown)
+    }
+
+    /// The owners that the ledger now shows, of the accounts whose owners were unknown.
+    async fn look_for_owners(&self) -> Result<Vec<(AccountId, ClientId)>, Error> {
+        let found = try_join_all(self.accounts.iter().map(|&account| self.ledger.account(account))).await?;
+        Ok(self
+            .accounts
+            .iter()
+            .zip(found)
+            .filter_map(|(&account, found)| Some((account, found?.0)))
+            .collect())
+    }
+
+    /// Takes note of those, which were looked for in a ledger that is no older than `seen`.
+    fn note_owners(&mut self, found: Vec<(AccountId, ClientId)>, seen: Position) {
+        let mut owners = self.stream.owners.write();
+        let has_grown = !found.is_empty() || !self.accounts.is_empty() && owners.unopened_before <= seen;
+        for (account, owner) in found {
+            self.owners.insert(owner);
+            self.accounts.remove(&account);
+            owners.known.insert(account, owner);
+        }
+        (owners.unopened_before, owners.are_all_known) = (seen.next(), self.accounts.is_empty());
         self.stream.grown.send_if_modified(|()| has_grown);
-        Ok(())
     }
 
     /// Brings the sources up to what the store has, which may be another gateway's work.
-    async fn resume(
-        &self,
-        sources: &mut BTreeMap<ClientId, Source>,
-        owners: &[ClientId],
-    ) -> Result<(), Error> {
+    async fn resume(&self, sources: &mut Sources, owners: &[ClientId]) -> Result<(), Error> {
         let keys = owners.iter().map(|owner| Table::Feeds.at(owner.0.into()));
         let keys = Vec::from_iter(keys.chain([Table::LastNumber.key(&[])]));
         let mut stored = self.stream.store.get_many(keys.clone()).await?;
@@ -177,18 +270,24 @@ impl Copier {
     /// Copies each feed at least as far as the client has seen the log come.
     async fn round(
         &mut self,
-        sources: &mut BTreeMap<ClientId, Source>,
+        sources: &mut Sources,
         stalled: &BTreeMap<ClientId, Error>,
-    ) -> Result<(), Error> {
+    ) -> Result<Round, Error> {
         let goal = self.ledger.client().seen();
-        self.find_owners(goal).await?;
+        self.note_owners(self.look_for_owners().await?, goal);
         let owners = Vec::from_iter(self.owners.iter().copied().filter(|owner| !stalled.contains_key(owner)));
         self.resume(sources, &owners).await?;
+        let from = sources.values().map(|source| source.from).max().unwrap_or_default();
+        let is_abreast = |(&owner, source): (&ClientId, &Source)| {
+            source.from == from && from >= self.stream.reached(owner) && source.gaps.is_empty()
+        };
+        if stalled.is_empty() && sources.iter().all(is_abreast) {
+            return self.be_live(sources, from).await.map(|()| Round::WasLive);
+        }
         let mut due = Vec::from_iter(sources.iter_mut());
         loop {
-            let reads = join_all(due.into_iter().map(|(&owner, source)| self.read_page(owner, source))).await;
-            reads.into_iter().collect::<Result<(), _>>()?;
-            let through = sources.values().map(|source| source.feed.through()).min().unwrap_or(goal);
+            self.read_pages(due).await?;
+            let through = through(sources).unwrap_or(goal);
             let ready: usize = sources.values().map(|source| source.ready(through)).sum();
             // A feed with no events must still come abreast of the others, or it would hold its callers back.
             let ends = BTreeSet::from_iter(sources.values().map(|source| source.from.min(through.next())));
@@ -199,14 +298,17 @@ impl Copier {
                 self.commit(sources, through).await?;
             }
             if through >= goal {
-                return Ok(());
+                return Ok(Round::Copied);
             }
-            // A feed that is ahead of the others waits for them, which bounds the events in memory.
-            due = Vec::from_iter(sources.iter_mut());
-            due.retain(|(_, source)| {
-                source.feed.through() < goal && source.ready(through) == source.events.len()
-            });
+            due = lagging(sources, through, goal);
         }
+    }
+
+    async fn read_pages(&self, due: Vec<(&ClientId, &mut Source)>) -> Result<(), Error> {
+        join_all(due.into_iter().map(|(&owner, source)| self.read_page(owner, source)))
+            .await
+            .into_iter()
+            .collect()
     }
 
     fn source(&self, owner: ClientId, from: Position) -> Source {
@@ -232,7 +334,7 @@ impl Copier {
     }
 
     /// Stores the events through a position that every feed has reached, but for those that another gateway has stored.
-    async fn commit(&self, sources: &mut BTreeMap<ClientId, Source>, through: Position) -> Result<(), Error> {
+    async fn commit(&self, sources: &mut Sources, through: Position) -> Result<(), Error> {
         let keys = Vec::from_iter(sources.keys().map(|owner| Table::Feeds.at(owner.0.into())));
         let transaction = self.stream.store.begin(Lock::Events).await?;
         let stored = transaction.get_many(keys.clone()).await?;
@@ -250,10 +352,7 @@ impl Copier {
         transaction.commit(writes).await?;
         sources.iter().for_each(|(&owner, source)| self.stream.has_reached(owner, source.from));
         self.stream.grown.send_replace(());
-        self.metrics.events.inc_by(events.len() as u64);
-        if let Some(last) = events.iter().map(|event| event.cursor).max() {
-            self.metrics.cursor.set(self.metrics.cursor.get().max(last.0 as i64));
-        }
+        self.metrics.on_events(events.len(), events.iter().map(|event| event.cursor.0).max());
         Ok(())
     }
 }

@@ -7,7 +7,9 @@ mod event;
 pub mod gaps;
 pub mod numbers;
 pub mod pruning;
+mod recent;
 pub mod stream;
+mod writer;
 
 pub use cursor::Cursor;
 pub use event::{Event, Events, OpenHold};

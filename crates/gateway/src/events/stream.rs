@@ -1,7 +1,9 @@
 //! Reads the stream, and its indexes by reference and by hold.
 //!
 //! Each client's feed is copied up to a position of its own, and one that is newly followed begins far behind the others. A caller's
-//! *horizon* is where the first of its feeds ends. No page goes beyond that, so no cursor passes an event that has yet to be stored.
+//! *horizon* is where the first of its feeds ends. No page goes beyond that, so no cursor passes an event that has yet to be copied.
+//!
+//! The [latest events](Recent) are read from memory, and all before them from the store.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -18,6 +20,7 @@ use crate::error::Error;
 use crate::events::cursor::Cursor;
 use crate::events::event::{Event, Events, OpenHold};
 use crate::events::gaps::{self, Gaps};
+use crate::events::recent::Recent;
 use crate::events::{numbers, pruning};
 use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
 use crate::store::keys::{Direction, Key, Table, Value, count, under};
@@ -35,6 +38,12 @@ pub struct Stream {
     /// The furthest that the store has had each feed. It has gone back for as long as it has less.
     reached: RwLock<BTreeMap<ClientId, Position>>,
     pub owners: RwLock<Owners>,
+    /// It is there while the copier is live, and then has the feeds of all callers.
+    pub recent: RwLock<Option<Recent>>,
+    /// Changes whenever the store has more of those events, or they have gone.
+    pub written: watch::Sender<()>,
+    /// Cuts the writer's pause short.
+    pub flush: Notify,
     /// Changes whenever a horizon may have moved.
     pub grown: watch::Sender<()>,
     pub asked: watch::Sender<Asked>,
@@ -49,6 +58,7 @@ pub struct Owners {
     pub known: BTreeMap<AccountId, ClientId>,
     /// The others had not been opened before this position.
     pub unopened_before: Position,
+    pub are_all_known: bool,
 }
 
 /// What came of asking every endpoint how far the log has come.
@@ -63,7 +73,7 @@ pub struct Asked {
 
 #[derive(Default)]
 pub struct Progress {
-    /// The store has every event that the endpoints knew of by then.
+    /// The stream has every event that the endpoints knew of by then.
     pub as_of: Option<Instant>,
     /// It has every event that was final by then.
     pub confirmed: Option<Instant>,
@@ -75,8 +85,8 @@ pub struct Progress {
 
 impl Stream {
     pub fn new(store: Store, ledger: Arc<Ledger>) -> Self {
-        let (reached, owners, grown, asked, progress, hurry) = Default::default();
-        Self { store, ledger, reached, owners, grown, asked, progress, hurry }
+        let (reached, owners, recent, written, flush, grown, asked, progress, hurry) = Default::default();
+        Self { store, ledger, reached, owners, recent, written, flush, grown, asked, progress, hurry }
     }
 
     /// Waits until no read can be older than an outcome that another gateway on the store has given by now.
@@ -91,7 +101,7 @@ impl Stream {
         Ok(())
     }
 
-    /// Waits until the store has every event that is final now.
+    /// Waits until the stream has every event that is final now.
     pub async fn catch_up(&self) -> Result<(), Error> {
         self.catch_up_with(|_| true).await
     }
@@ -138,8 +148,39 @@ impl Stream {
         *reached = end.max(*reached);
     }
 
-    /// The place up to which the store has all the caller's events. It fails while that is less than it has had.
+    /// The place up to which the stream has all the caller's events. It fails while that is less than it has had.
     pub async fn horizon(&self, caller: &Caller) -> Result<Cursor, Error> {
+        // Memory is given up before a new owner is known, so the owners are read first.
+        let are_all_known = self.owners.read().are_all_known;
+        let unknown_from = if are_all_known { None } else { self.feeds_of(caller).1 };
+        let end = self.recent.read().as_ref().map(Recent::end);
+        match end {
+            Some(end) => Ok(Cursor::before(unknown_from.map_or(end, |from| from.min(end)))),
+            None => Box::pin(self.stored_horizon(caller)).await,
+        }
+    }
+
+    /// Waits until the store has every event that has been given out.
+    pub async fn await_store(&self) -> Result<(), Error> {
+        let (mut written, end) =
+            (self.written.subscribe(), self.recent.read().as_ref().map(Recent::end_of_events));
+        let is_stored =
+            |(): &()| self.recent.read().as_ref().is_none_or(|recent| Some(recent.stored()) >= end);
+        self.flush.notify_one();
+        let late = |_| Error::Unavailable("the store has yet to take the latest events".into());
+        timeout(TIMEOUT, written.wait_for(is_stored)).await.map(drop).map_err(late)
+    }
+
+    /// Waits until the stream has every event that another gateway has stored by now.
+    pub async fn draw_level_with_store(&self, caller: &Caller) -> Result<(), Error> {
+        if self.store.is_shared() && self.stored_horizon(caller).await? > self.horizon(caller).await? {
+            self.catch_up_for(caller).await?;
+        }
+        Ok(())
+    }
+
+    /// The same as [`Self::horizon`], for the store alone.
+    async fn stored_horizon(&self, caller: &Caller) -> Result<Cursor, Error> {
         let (feeds, unknown_from) = self.feeds_of(caller);
         let keys = feeds.iter().map(|owner| Table::Feeds.at(owner.0.into()));
         let mut ends = Vec::from_iter(unknown_from);
@@ -175,7 +216,7 @@ impl Stream {
         while page.next < horizon {
             let is_numbered = page.next.is_number();
             let events = match is_numbered {
-                true => self.numbered_after(page.next, wanted).await?,
+                true => Box::pin(self.numbered_after(page.next, wanted)).await?,
                 false => self.between(caller, reference, page.next, horizon, wanted).await?,
             };
             let is_last = events.len() < wanted;
@@ -191,7 +232,8 @@ impl Stream {
                 }
             }
             if is_last && is_numbered {
-                page.next = numbers::end(&self.store, self.ledger.client(), &self.feeds_of(caller).0).await?;
+                let feeds = self.feeds_of(caller).0;
+                page.next = Box::pin(numbers::end(&self.store, self.ledger.client(), &feeds)).await?;
             } else if is_last {
                 // The horizon depends on when the copier ran, so only an event moves the cursor.
                 break;
@@ -203,6 +245,10 @@ impl Stream {
     /// A page of all the caller's events that does not pass the end of a gap. There it fails, and says how to go on.
     pub async fn page_to_gap(&self, caller: &Caller, after: Cursor, limit: usize) -> Result<Events, Error> {
         let page = self.page(caller, None, after, limit).await?;
+        // Memory has no gap, and its start only moves on.
+        if self.recent.read().as_ref().is_some_and(|recent| recent.start() <= after) {
+            return Ok(page);
+        }
         let Some(end) = self.gaps(caller).await?.after(after).min() else { return Ok(page) };
         // Only a page that is read after this shows that nothing is left before the gap.
         let is_reached = self.horizon(caller).await? >= end;
@@ -244,7 +290,48 @@ impl Stream {
         }
     }
 
+    /// The first `limit` events between two places, of all or of those with one reference. Some may be other callers'.
     async fn between(
+        &self,
+        caller: &Caller,
+        reference: Option<Reference>,
+        mut after: Cursor,
+        before: Cursor,
+        limit: usize,
+    ) -> Result<Vec<Event>, Error> {
+        let mut events = Vec::new();
+        loop {
+            let start = match self.recent.read().as_ref().filter(|it| before <= Cursor::before(it.end())) {
+                Some(recent) => match recent.between(reference, (after, before), limit - events.len()) {
+                    Some(rest) if events.is_empty() => return Ok(rest),
+                    Some(rest) => return Ok(events.into_iter().chain(rest).collect()),
+                    None => Some(recent.start()),
+                },
+                None => None,
+            };
+            // The horizon may have been that of a memory which has since been given up.
+            if start.is_none() && Box::pin(self.stored_horizon(caller)).await? < before {
+                return Err(Error::Unavailable("the latest events are being copied again".into()));
+            }
+            let end = start.map_or(before, |start| start.min(before));
+            events.extend(
+                Box::pin(self.stored_between(caller, reference, after, end, limit - events.len())).await?,
+            );
+            if let Some(reference) = reference
+                && (after, events.len()) == (Cursor::default(), 0)
+                && caller.reaches_all()
+                && let Some(recent) = &mut *self.recent.write()
+            {
+                recent.on_unused_before(reference, end);
+            }
+            if events.len() >= limit || end == before {
+                return Ok(events);
+            }
+            after = Cursor(end.0 - 1);
+        }
+    }
+
+    async fn stored_between(
         &self,
         caller: &Caller,
         reference: Option<Reference>,
@@ -291,7 +378,8 @@ impl Stream {
 
     /// The caller's events among the last `limit` of all callers, oldest first, and whether there have been no others.
     pub async fn latest(&self, caller: &Caller, limit: usize) -> Result<(Vec<Event>, bool), Error> {
-        let horizon = self.horizon(caller).await?;
+        self.await_store().await?;
+        let horizon = self.stored_horizon(caller).await?;
         let range = Table::Events.at(0)..Table::Events.at(horizon.0);
         let rows = self.scan(caller, horizon, Direction::Down, range, limit).await?;
         let mut events: Vec<Event> =
@@ -302,6 +390,9 @@ impl Stream {
 
     /// A hold that names a followed account, whether or not it is open.
     pub async fn hold(&self, id: HoldId) -> Result<Option<Hold>, Error> {
+        if let found @ Some(_) = self.recent.read().as_ref().and_then(|recent| recent.hold(id)) {
+            return Ok(found);
+        }
         Ok(self.store.get(Table::Holds.at(id.0)).await?.map(|bytes| codec::decode(&bytes)).transpose()?)
     }
 
@@ -312,13 +403,14 @@ impl Stream {
         after: Option<(HoldId, AccountId)>,
         limit: usize,
     ) -> Result<Vec<Event>, Error> {
-        let (horizon, wanted) = (self.horizon(caller).await?, limit.max(MIN_SCAN));
+        self.await_store().await?;
+        let (horizon, wanted) = (self.stored_horizon(caller).await?, limit.max(MIN_SCAN));
         let (mut open, mut after) = (Vec::new(), after.map(|(id, account)| OpenHold::key(id, account)));
         loop {
             let range = under(Table::OpenHolds.key(&[]), after.take());
             let rows = self.scan(caller, horizon, Direction::Up, range, wanted).await?;
             // The store may have gone on meanwhile.
-            self.horizon(caller).await?;
+            self.stored_horizon(caller).await?;
             // A hold may have ended in a gap.
             let gaps = self.gaps(caller).await?;
             for row in &rows {

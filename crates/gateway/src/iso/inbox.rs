@@ -213,6 +213,10 @@ async fn offered(
     if payments.is_empty() {
         return Err(Stop::NoAnswer("the store's index lacks an event".into()));
     }
+    // An answer may go to another gateway, which learns from the store that the UETR now fits several payments.
+    if payments[0].placed.cursor != event.cursor {
+        Box::pin(desk.gateway.stream().await_store()).await?;
+    }
     let payment = payments.into_iter().find(|payment| payment.placed.cursor == event.cursor);
     let payment = payment
         .ok_or_else(|| message.flaw("AM05", "PmtId/UETR", "an earlier payment from that bank has it"))?;

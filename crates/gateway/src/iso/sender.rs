@@ -176,6 +176,11 @@ impl Sender {
     pub async fn subject(&self, message: &Transaction, side: Side) -> Result<Payment, Stop> {
         // A store that is being built again may have only one of the payments that the caller was given.
         let is_whole = self.desk.gateway.is_following();
+        // So may this gateway, if another has given it a second.
+        if side == Side::Payee && self.named_delivery(message).is_none() {
+            let gateway = &self.desk.gateway;
+            gateway.stream().draw_level_with_store(gateway.whole_bank()).await?;
+        }
         let mut candidates = self.candidates(message, side).await?;
         let (mut has_match, line) = (false, self.desk.named_line(message));
         for payment in candidates.iter().filter(|it| line.is_none_or(|(_, line)| it.has_line(line))) {
