@@ -107,6 +107,9 @@ pub struct WebhookConfig {
     /// The cursor up to which no event is delivered.
     #[serde(default)]
     pub after: u64,
+    /// The most events in one post. That lifts the limit of one event for each round trip. It is off because the body then has another
+    /// form, which the receiver must expect. Turn it on for over a few hundred events a second (journal 2802).
+    pub batch: Option<usize>,
 }
 
 impl Config {

@@ -1,6 +1,6 @@
 //! Posts a caller's events to its URL, as the Standard Webhooks specification has it.
 //!
-//! Events go one at a time and in order, and each is repeated until it is taken. The store keeps how far that has come. Of the gateways
+//! Posts go one at a time and in order, each with one event or with a batch, and each is repeated until it is taken. The store keeps how far that has come. Of the gateways
 //! on a store, the one that last wrote that record delivers, and another takes over when it stops writing. That only saves duplicates.
 //! One whose deliveries keep failing stops too, since another may reach the receiver.
 
@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::codec;
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::Url;
-use serde_json::json;
+use serde::Serialize;
 use sha2::Sha256;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -23,6 +23,7 @@ use crate::config::{WebhookConfig, is_loopback, read_text};
 use crate::error::Error;
 use crate::events::{Cursor, Event, Events, numbers};
 use crate::gateway::Gateway;
+use crate::json::views;
 use crate::store::records::Records;
 use crate::timer::within;
 
@@ -35,6 +36,9 @@ const LAST_RETRY: Duration = Duration::from_secs(30);
 const HEARTBEAT: Duration = Duration::from_millis(500);
 const TAKEOVER: Duration = Duration::from_secs(3);
 const PAGE: usize = 256;
+const MAX_BATCH: usize = 1000;
+/// A batch ends with the event that takes it beyond this, so that it stays under the mebibyte that many servers allow.
+const BATCH_BYTES: usize = 960 << 10;
 
 pub struct Webhook {
     gateway: Gateway,
@@ -44,6 +48,25 @@ pub struct Webhook {
     url: Url,
     secret: Secret,
     skipped: Cursor,
+    batch: Option<usize>,
+}
+
+/// What is posted for one event. In a batch it has the id that would be its post's.
+#[derive(Serialize)]
+struct Payload<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<&'a str>,
+    r#type: String,
+    timestamp: String,
+    data: crate::json::events::Event,
+}
+
+/// A post, and how many events it stands for. It is empty if they are all skipped.
+#[derive(Default)]
+struct Post {
+    id: String,
+    body: String,
+    events: usize,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -80,6 +103,10 @@ impl Webhook {
             let file = config.secret_file.display();
             format!("{file} must hold {MIN_SECRET_BYTES} or more bytes in Base64, as `openssl rand -base64 32` gives")
         })?;
+        ensure!(
+            config.batch.is_none_or(|it| (1..=MAX_BATCH).contains(&it)),
+            "its `batch` is from 1 to {MAX_BATCH}"
+        );
         let skipped = Cursor::read(config.after, gateway.network())?;
         ensure!(
             !numbers::is_lost(gateway.store(), skipped).await?,
@@ -96,6 +123,7 @@ impl Webhook {
             url,
             secret,
             skipped,
+            batch: config.batch,
         })
     }
 
@@ -165,7 +193,7 @@ impl Webhook {
         loop {
             let after = *delivered.borrow();
             // A longer page would fail with the last numbered events still in it.
-            let limit = if after.is_number() { 1 } else { PAGE };
+            let limit = if after.is_number() { 1 } else { self.batch.unwrap_or(0).max(PAGE) };
             let page = match self.gateway.events(&self.caller, after, limit, LAST_RETRY).await {
                 Err(Error::Invalid(_))
                     if after.is_number() && !numbers::is_lost(self.gateway.store(), after).await? =>
@@ -175,11 +203,11 @@ impl Webhook {
                 }
                 page => page?,
             };
-            for event in &page.events {
-                if !self.deliver(event, pause).await? {
-                    return Ok(());
-                }
-                delivered.send_replace(event.cursor);
+            let mut events = &page.events[..];
+            while !events.is_empty() {
+                let Some(count) = self.deliver(events, pause).await? else { return Ok(()) };
+                delivered.send_replace(events[count - 1].cursor);
+                events = &events[count..];
             }
             delivered.send_replace(page.next);
         }
@@ -202,7 +230,7 @@ impl Webhook {
             for event in
                 events.iter().filter(|it| it.cursor < end && Some(&it.position) >= ends.get(&it.owner))
             {
-                if !self.deliver(event, pause).await? {
+                if self.deliver(std::slice::from_ref(event), pause).await?.is_none() {
                     return Ok(None);
                 }
                 records.swap(id, record.replace(codec::encode(&event.cursor)), record.clone()).await?;
@@ -211,34 +239,62 @@ impl Webhook {
         }
     }
 
-    /// Says whether the event was taken before it was time to let another gateway try.
-    async fn deliver(&self, event: &Event, pause: &mut Duration) -> Result<bool, Error> {
-        if Cursor::of(event.position, &event.movement, event.account) <= self.skipped {
-            self.gateway.check_cursor(&self.caller, self.skipped).await?;
-            return Ok(true);
+    /// The post for the first of these events, or for a batch of them.
+    async fn post_for(&self, events: &[Event]) -> Result<Post, Error> {
+        let (mut post, mut last) = (Post::default(), None);
+        for event in events.iter().take(self.batch.unwrap_or(1)) {
+            post.events += 1;
+            if Cursor::of(event.position, &event.movement, event.account) <= self.skipped {
+                self.gateway.check_cursor(&self.caller, self.skipped).await?;
+                continue;
+            }
+            let id = format!("{}_{}", self.gateway.delivery_ids().of(event.id()), event.account.printed());
+            let direction = if event.is_incoming() { "incoming" } else { "outgoing" };
+            let payload = Payload {
+                id: self.batch.map(|_| &*id),
+                r#type: format!("{}.{direction}", event.movement.kind.name()),
+                timestamp: views::time(event.time),
+                data: crate::json::events::Event::new(&self.gateway, event).await?,
+            };
+            post.body.extend(last.is_some().then_some(','));
+            post.body += &serde_json::to_string(&payload).expect("it has only strings for keys");
+            if last.is_none() {
+                post.id.clone_from(&id);
+            }
+            last = Some((id.clone(), payload.timestamp));
+            if post.body.len() > BATCH_BYTES {
+                break;
+            }
+            tokio::task::consume_budget().await;
         }
-        let data = json!(crate::json::events::Event::new(&self.gateway, event).await?);
-        let direction = if event.is_incoming() { "incoming" } else { "outgoing" };
-        let kind = format!("{}.{direction}", event.movement.kind.name());
-        let body = json!({ "type": kind, "timestamp": data["time"], "data": data }).to_string();
-        let line = self.gateway.delivery_ids().of(event.id());
-        let (id, began) = (format!("{line}_{}", event.account.printed()), Instant::now());
-        while let Err(error) = self.post(&id, &body).await {
+        if let (Some(_), Some((id, time))) = (self.batch, last) {
+            post.id = format!("{}_to_{id}", post.id);
+            post.body = format!(r#"{{"type":"batch","timestamp":"{time}","data":[{}]}}"#, post.body);
+        }
+        Ok(post)
+    }
+
+    /// Says how many of the first events were taken, unless it was time to let another gateway try.
+    async fn deliver(&self, events: &[Event], pause: &mut Duration) -> Result<Option<usize>, Error> {
+        let (post, began) = (self.post_for(events).await?, Instant::now());
+        while !post.body.is_empty()
+            && let Err(error) = self.post(&post.id, &post.body).await
+        {
             tracing::warn!(
                 caller = self.caller.name(),
-                cursor = event.cursor.0,
+                cursor = events[0].cursor.0,
                 "a webhook failed: {error:#}"
             );
             self.count_failure();
             *pause = (2 * *pause).clamp(FIRST_RETRY, LAST_RETRY);
             if began.elapsed() >= TAKEOVER {
                 *pause = TAKEOVER.max(*pause);
-                return Ok(false);
+                return Ok(None);
             }
             sleep(*pause).await;
         }
         *pause = Duration::ZERO;
-        Ok(true)
+        Ok(Some(post.events))
     }
 
     fn count_failure(&self) {

@@ -19,6 +19,37 @@ use crate::tag::{SHARED, WITHHOLDINGS};
 
 /// How many events are read at once after a page that had no message.
 const BACKLOG_PAGE: usize = 1000;
+const MAX_PARTS: u64 = 64;
+
+/// One of so many equal parts of an inbox, counted from 1. All the messages about one UETR are in the same part.
+#[derive(Clone, Copy)]
+pub struct Part {
+    nth: u64,
+    count: u64,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { nth: 1, count: 1 };
+
+    pub fn parse(text: &str) -> Result<Self, String> {
+        match text.split_once('/').map(|(nth, count)| (nth.parse(), count.parse())) {
+            Some((Ok(nth @ 1..), Ok(count @ ..=MAX_PARTS))) if nth <= count => Ok(Self { nth, count }),
+            _ => Err(format!("write it like 2/8, for the second of eight, with {MAX_PARTS} parts at most")),
+        }
+    }
+
+    /// Callers keep a cursor for each part, so this must never change.
+    fn has(self, reference: Reference) -> bool {
+        let hash =
+            || u64::from_le_bytes(*blake3::hash(&reference.0).as_bytes().first_chunk().expect("it has 32"));
+        self.count == 1 || hash() % self.count + 1 == self.nth
+    }
+
+    /// A return's reference is only its sender's word, so it is not known beforehand which part has that.
+    fn may_have(self, Event { movement, .. }: &Event) -> bool {
+        movement.original.is_some() || movement.reference.is_some_and(|reference| self.has(reference))
+    }
+}
 
 #[derive(Serialize)]
 pub struct Inbox {
@@ -33,6 +64,9 @@ struct Delivery {
     cursor: String,
     #[serde(rename = "type")]
     family: &'static str,
+    /// That of its payment, or else of its event.
+    #[serde(skip)]
+    reference: Option<Reference>,
     #[serde(flatten)]
     content: Content,
 }
@@ -62,6 +96,7 @@ impl Delivery {
             id: desk.delivery_stamp(event).id,
             cursor: event.cursor.shown(desk.gateway.network()),
             family,
+            reference: event.movement.reference,
             content,
         })
     }
@@ -74,11 +109,17 @@ impl Delivery {
 /// Up to `limit` messages after a cursor. There are none only if none had come when the wait ended.
 ///
 /// It never passes an event of which it cannot tell what to deliver. It gives the messages before that, and then the error.
-pub async fn read(desk: &Desk, mut after: Cursor, limit: usize, wait: Duration) -> Result<Inbox, Error> {
+pub async fn read(
+    desk: &Desk,
+    part: Part,
+    mut after: Cursor,
+    limit: usize,
+    wait: Duration,
+) -> Result<Inbox, Error> {
     let (Desk { gateway, caller, .. }, until) = (desk, Instant::now() + wait);
-    let (mut messages, mut size, mut goal) = (Vec::new(), limit, None);
+    let (mut messages, mut size, mut goal) = (Vec::new(), limit * part.count as usize, None);
     'pages: loop {
-        let page =
+        let mut page =
             gateway.events(caller, after, size, until.saturating_duration_since(Instant::now())).await?;
         // An event is judged by all the bank's before it, which other feeds may have.
         if let Some(last) = page.events.iter().map(|event| event.position).max()
@@ -87,6 +128,7 @@ pub async fn read(desk: &Desk, mut after: Cursor, limit: usize, wait: Duration) 
             gateway.catch_up().await?;
         }
         let is_drained = page.events.is_empty();
+        page.events.retain(|event| part.may_have(event) && may_deliver(event));
         let deliver = |desk, event: Event| async move {
             match deliver(&desk, &event).await {
                 Err(Error::Unavailable(why)) => Err(Error::Unavailable(format!(
@@ -101,13 +143,13 @@ pub async fn read(desk: &Desk, mut after: Cursor, limit: usize, wait: Duration) 
             match delivered {
                 Ok((cursor, message)) if messages.len() < limit => {
                     after = cursor;
-                    messages.extend(message);
+                    messages.extend(message.filter(|it| it.reference.is_some_and(|it| part.has(it))));
                 }
                 Err(error) if messages.is_empty() => return Err(error),
                 _ => break 'pages,
             }
         }
-        (after, size) = (page.next, BACKLOG_PAGE);
+        (after, size) = (page.next, size.max(BACKLOG_PAGE));
         if !messages.is_empty() || goal.is_some_and(|goal| is_drained || after >= goal) {
             break;
         }
@@ -120,13 +162,24 @@ pub async fn read(desk: &Desk, mut after: Cursor, limit: usize, wait: Duration) 
     Ok(Inbox { messages, next: after.shown(gateway.network()) })
 }
 
+/// Whether an event ends a hold, or brings a message or a return.
+fn may_deliver(event: &Event) -> bool {
+    use MovementKind::{Accept, Expire, Hold, Reject};
+    match event.movement.kind {
+        Accept | Reject | Expire => true,
+        kind => {
+            event.is_incoming()
+                && (matches!(kind, Hold | MovementKind::Message) || event.movement.original.is_some())
+        }
+    }
+}
+
 async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
     use MovementKind::{Accept, Expire, Hold, Reject};
     let Some(reference) = event.movement.reference else { return Ok(None) };
     match (event.movement.kind, event.movement.original) {
         _ if !desk.gateway.keeps(event.account).await? => Ok(None),
         (Accept | Reject | Expire, _) => ending(desk, event).await,
-        _ if !event.is_incoming() => Ok(None),
         (_, Some(original)) => Box::pin(returned(desk, event, original)).await,
         (Hold | MovementKind::Message, _) if desk.gateway.is_lost(event) => {
             Ok(Delivery::withheld(desk, event, "it is sealed to one of the gateway's `lost_keys`"))
@@ -188,7 +241,8 @@ async fn wrap(
         header: banks.map(|(from, to)| desk.delivery_stamp(event).business_header(kind.name(), &from, &to)),
         document,
     };
-    Ok(Delivery::new(desk, event, kind.family(), content))
+    Ok(Delivery::new(desk, event, kind.family(), content)
+        .map(|it| Delivery { reference: Some(transfer.reference), ..it }))
 }
 
 async fn forward(

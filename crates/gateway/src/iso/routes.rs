@@ -21,7 +21,7 @@ use crate::error::Error;
 use crate::gateway::Gateway;
 use crate::iso::desk::{Checked, Desk, LastUpdate};
 use crate::iso::history::Histories;
-use crate::iso::inbox::{self, Inbox};
+use crate::iso::inbox::{self, Inbox, Part};
 use crate::iso::sender::{Sender, Terms};
 use crate::iso::statements;
 use crate::json::accounts::Period;
@@ -106,9 +106,20 @@ async fn send(desk: Desk, Options(asked): Options<Sending>, body: Body) -> Resul
     Ok(xml(status_report(&fresh_stamp(), &statuses)).into_response())
 }
 
-async fn receive(desk: Desk, Options(page): Options<Page>) -> Result<Json<Inbox>, Error> {
-    let (after, limit, wait) = page.read(&desk.gateway)?;
-    inbox::read(&desk, after, limit, wait).await.map(Json)
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Receiving {
+    after: Option<String>,
+    limit: Option<usize>,
+    wait: Option<u32>,
+    part: Option<String>,
+}
+
+async fn receive(desk: Desk, Options(asked): Options<Receiving>) -> Result<Json<Inbox>, Error> {
+    let Receiving { after, limit, wait, part } = asked;
+    let (after, limit, wait) = Page { after, limit, wait }.read(&desk.gateway)?;
+    let part = optional("part", &part, Part::parse)?.unwrap_or(Part::WHOLE);
+    inbox::read(&desk, part, after, limit, wait).await.map(Json)
 }
 
 async fn report<const HAS_BALANCES: bool>(

@@ -128,11 +128,11 @@ pub fn limit(limit: Option<usize>) -> Result<usize, Error> {
 #[into_params(parameter_in = Query)]
 pub struct Page {
     /// The cursor after which to begin. Without one, it begins with the accounts' first event.
-    after: Option<String>,
+    pub after: Option<String>,
     /// The most events to give: 100 by default, and at most 1,000.
-    limit: Option<usize>,
+    pub limit: Option<usize>,
     /// How many seconds to wait for a first event: 0 by default, and at most 60.
-    wait: Option<u32>,
+    pub wait: Option<u32>,
 }
 
 impl Page {

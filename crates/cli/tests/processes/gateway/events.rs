@@ -47,8 +47,14 @@ fn a_stream_resumes_from_its_cursor_with_what_came_while_the_gateway_was_down() 
 
 const SECRET: &str = "twenty-four bytes of key";
 
-/// Takes one delivery, checks its signature with OpenSSL, and returns its id and its event's amount.
+/// Takes one delivery, and returns its id and its event's amount.
 pub fn receive(banks: &Banks, listener: &TcpListener, status: u16) -> (String, String) {
+    let (id, body) = take_post(banks, listener, status);
+    (id, text(&body["data"]["amount"]).into())
+}
+
+/// Takes one post, checks its signature with OpenSSL, and returns its id and its body.
+fn take_post(banks: &Banks, listener: &TcpListener, status: u16) -> (String, Value) {
     let (mut socket, _) = eventually("a delivery", || listener.accept().ok());
     let mut reader = BufReader::new(socket.try_clone().unwrap());
     let lines = reader.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty());
@@ -68,10 +74,7 @@ pub fn receive(banks: &Banks, listener: &TcpListener, status: u16) -> (String, S
         headers["webhook-signature"],
         format!("v1,{}", shell::succeeds(shell::shell(banks.path(), &sign)).trim())
     );
-    (
-        headers["webhook-id"].clone(),
-        text(&serde_json::from_str::<Value>(&body).unwrap()["data"]["amount"]).into(),
-    )
+    (headers["webhook-id"].clone(), serde_json::from_str(&body).unwrap())
 }
 
 /// A receiver of account 5's events, and the settings of a gateway that posts to it.
@@ -134,4 +137,29 @@ fn a_caller_that_is_renamed_gets_no_webhook_again() {
     let (listener, settings) = receiver(&banks, &postgres);
     let _renamed = banks.gateway_with(0, &settings.replace("name = 'cards'", "name = 'debit'\nid = 'cards'"));
     assert_eq!(receive(&banks, &listener, 200).1, "2.00");
+}
+
+#[test]
+fn a_receiver_that_asks_for_batches_gets_the_same_events_with_the_same_ids() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    banks.write(
+        "batch.csv",
+        &format!("from,to,amount\n{}", String::from_iter((1..=5).map(|n| format!("2,5,{n}.50\n")))),
+    );
+    succeeds(banks.path(), "transfer --batch batch.csv");
+    let (listener, settings) = receiver(&banks, &postgres);
+    let mut gateway = banks.gateway_with(0, &settings);
+    let (id, mut single) = take_post(&banks, &listener, 500);
+    let events = gateway.as_caller("cards").events();
+    gateway.stop();
+
+    let (listener, settings) = receiver(&banks, &postgres);
+    let _gateway = banks.gateway_with(0, &settings.replace("secret_file", "batch = 3, secret_file"));
+    let [failed, first, second] = [500, 200, 200].map(|status| take_post(&banks, &listener, status));
+    single["id"] = id.into();
+    assert_eq!((&failed, text(&first.1["type"]), &first.1["data"][0]), (&first, "batch", &single));
+    assert_ne!(first.0, second.0);
+    let posted = [first, second].map(|(_, body)| body["data"].as_array().unwrap().clone());
+    assert_eq!(Vec::from_iter(posted.concat().iter().map(|it| it["data"].clone())), events);
+    assert_eq!(posted[0].len(), 3);
 }

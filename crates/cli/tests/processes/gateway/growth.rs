@@ -8,7 +8,7 @@ use epochal_iso20022::samples::*;
 use serde_json::{Value, json};
 
 use super::harness::{Api, Banks, column, payment, text, with};
-use super::iso20022::{A, B, all, inbox, one, report, send};
+use super::iso20022::{A, B, MESSAGES, all, inbox, one, report, send, two_banks};
 use super::postgres::Postgres;
 use crate::command::{self, succeeds, until};
 
@@ -137,4 +137,36 @@ fn a_caller_whose_orders_stand_still_is_refused_at_once_and_no_other_is() {
     api.post(200, "/v1/payments", "after", &order);
     api.get(404, &format!("/v1/orders/{refused}"));
     assert!(gateway.metric("shed_total") >= 1);
+}
+
+#[test]
+fn the_parts_of_an_inbox_have_each_message_once_and_keep_a_payments_together() {
+    let (_banks, _gateways, [a, b]) = two_banks();
+    let uetrs = Vec::from_iter((1..=24).map(uetr));
+    send(&a, &pacs008("M-1", &Vec::from_iter(uetrs.iter().map(|uetr| transfer(uetr, "1.00", A, B)))));
+    send(&b, &pacs002(&uetrs, None));
+    uetrs[..6].iter().for_each(|uetr| assert_eq!(send(&b, &pacs004("R-1", uetr, "0.50")), "ACSC"));
+    for (api, count) in [(&a, 30), (&b, 48)] {
+        let (whole, mut in_parts) = (inbox(api), 0);
+        for part in 1..=3 {
+            let (mut messages, mut after) = (Vec::new(), String::from("0"));
+            while let page = api.get(200, &format!("{MESSAGES}?part={part}/3&limit=2&after={after}"))
+                && let more @ [_, ..] = &page["messages"].as_array().unwrap()[..]
+            {
+                messages.extend_from_slice(more);
+                after = text(&page["next"]).into();
+            }
+            let own = column(&messages, "uetr");
+            assert_eq!(
+                Vec::from_iter(whole.iter().filter(|it| own.contains(&text(&it["uetr"]))).cloned()),
+                messages
+            );
+            assert!((1..count).contains(&messages.len()));
+            in_parts += messages.len();
+        }
+        assert_eq!([whole.len(), in_parts], [count; 2]);
+    }
+    for wrong in ["0/2", "3/2", "1/65", "1"] {
+        a.get(400, &format!("{MESSAGES}?part={wrong}"));
+    }
 }
