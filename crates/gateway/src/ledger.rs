@@ -12,7 +12,7 @@ use epochal_protocol::{
 };
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::calendar::Calendar;
 use crate::caller::Caller;
@@ -24,8 +24,6 @@ pub const TIMEOUT: Duration = Duration::from_secs(10);
 /// A receipt that no endpoint has is asked for until its time is up, so it gets less.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(4);
 const DIRECTORY_LIFE: Duration = Duration::from_secs(1);
-/// Under load each payment to a BIC wants a new copy, and those of so long a time share one.
-const DIRECTORY_GAP: Duration = Duration::from_millis(20);
 const MAX_FACTS: usize = 1 << 20;
 
 /// Whether a read has failed because the endpoints say that they lack an entry. Nothing proves that.
@@ -213,7 +211,7 @@ impl Ledger {
         Ok(reading.directory)
     }
 
-    /// The last copy if that will do, or else a new one.
+    /// The last copy if that will do, or else a new one, which all who wait for it share. Under load that is one for each block.
     async fn reading(&self, will_do: impl Fn(&Reading) -> bool) -> Result<Reading, Error> {
         let kept = || self.directory.borrow().clone().filter(&will_do);
         if let Some(reading) = kept() {
@@ -229,10 +227,6 @@ impl Ledger {
             }
             turn = timeout(TIMEOUT, self.reading_directory.lock()) => turn.map_err(late)?,
         };
-        let last = self.directory.borrow().as_ref().map(|last| last.began);
-        if let Some(last) = last {
-            sleep_until(last + DIRECTORY_GAP).await;
-        }
         let (began, through) = (Instant::now(), self.client.seen());
         let reading =
             Reading { began, through, directory: Arc::new(Box::pin(self.client.directory(TIMEOUT)).await?) };
