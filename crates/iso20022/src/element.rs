@@ -1,23 +1,24 @@
 //! An element of a message, without its namespace prefix, comments or layout.
 
-use std::borrow::Cow;
+use compact_str::CompactString;
 
-/// ISO 20022 mixes no text with elements, and its one attribute is an amount's currency.
+/// ISO 20022 mixes no text with elements, and its one attribute is an amount's currency. Names and most texts are short enough to
+/// take no allocation.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Element {
-    pub name: Cow<'static, str>,
-    pub currency: Option<String>,
-    pub text: String,
+    pub name: CompactString,
+    pub currency: Option<CompactString>,
+    pub text: CompactString,
     pub children: Vec<Element>,
 }
 
 impl Element {
     pub fn new(name: &'static str) -> Self {
-        Self { name: name.into(), ..Self::default() }
+        Self { name: CompactString::const_new(name), ..Self::default() }
     }
 
     /// Elements that hold each other as the path says, with the text in the innermost.
-    pub fn leaf(path: &'static str, text: impl Into<String>) -> Self {
+    pub fn leaf(path: &'static str, text: impl Into<CompactString>) -> Self {
         match path.split_once('/') {
             Some((name, rest)) => Self::new(name).with(Self::leaf(rest, text)),
             None => Self { text: text.into(), ..Self::new(path) },
@@ -46,7 +47,8 @@ impl Element {
 
     /// Follows the first child of each name in the path.
     pub fn get(&self, path: &str) -> Option<&Element> {
-        path.split('/').try_fold(self, |parent, name| parent.all(name).next())
+        let mut steps = path.as_bytes().split(|&byte| byte == b'/');
+        steps.try_fold(self, |parent, name| parent.children.iter().find(|it| it.name.as_bytes() == name))
     }
 
     pub fn get_mut(&mut self, path: &str) -> Option<&mut Element> {

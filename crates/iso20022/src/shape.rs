@@ -23,7 +23,7 @@ pub enum Shape {
 type Parts = &'static [(&'static str, Shape)];
 
 fn bare(name: &'static str) -> &'static str {
-    name.strip_suffix(['?', '*']).unwrap_or(name)
+    if matches!(name.as_bytes().last(), Some(b'?' | b'*')) { &name[..name.len() - 1] } else { name }
 }
 
 impl Shape {

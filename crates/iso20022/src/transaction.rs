@@ -130,7 +130,7 @@ impl Transaction {
     pub fn expect_clearing_by(&mut self, names: &[String]) {
         let path = "GrpHdr/SttlmInf/ClrSys";
         let named = self.head.get(path).and_then(|choice| choice.children.first());
-        if let Some(other) = named.filter(|name| !names.contains(&name.text)) {
+        if let Some(other) = named.filter(|name| !names.iter().any(|own| *own == name.text)) {
             let problem = format!("{} is none of the gateway's `clearing_systems`", other.text);
             self.envelope.doubt.get_or_insert(Flaw::new(path, problem).coded(UNSUPPORTED).into());
         }
@@ -254,8 +254,9 @@ impl Transaction {
             }
         }
         for path in ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"] {
-            let is_true =
-                |it: &Element| it.currency == Some(unit.currency.to_string()) && unit.read(it) == Ok(amount);
+            let is_true = |it: &Element| {
+                it.currency.as_deref() == Some(&unit.currency.to_string()) && unit.read(it) == Ok(amount)
+            };
             if !self.body.get(path).is_none_or(is_true) {
                 return differs(path);
             }
@@ -302,7 +303,7 @@ impl Transaction {
         for (path, text) in
             self.kind.layout().stamp.into_iter().zip([stamp.id.clone(), date_time(stamp.time)])
         {
-            self.head.get_mut(path).expect("the header was checked").text = text;
+            self.head.get_mut(path).expect("the header was checked").text = text.into();
         }
     }
 
@@ -316,11 +317,12 @@ impl Transaction {
 
     /// A message with this one transaction.
     pub fn to_xml(&self) -> String {
-        let body = match self.kind.layout().group {
-            Some(group) => Element::new(group).with(self.body.clone()),
-            None => self.body.clone(),
+        let body = |out: &mut String| xml::write(&self.body, out);
+        let grouped = |out: &mut String| match self.kind.layout().group {
+            Some(group) => xml::write_round(&Element::new(group), out, body),
+            None => body(out),
         };
-        xml::file("Document", self.kind.name(), &[self.head.clone().with(body)])
+        xml::file_with("Document", self.kind.name(), |out| xml::write_round(&self.head, out, grouped))
     }
 
     /// Fails if it has an [objection](Self::objection), or its sender may have meant something else than was read. Until this

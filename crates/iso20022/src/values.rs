@@ -3,6 +3,7 @@
 use std::fmt;
 
 use chrono::{DateTime, NaiveDate, SecondsFormat};
+use compact_str::CompactString;
 use epochal_protocol::{BusinessDays, Currency, MemberId, Reference, Time};
 use uuid::{Builder, Uuid, Variant};
 
@@ -48,12 +49,12 @@ impl fmt::Display for Uetr {
 
 /// A bank's identifier, in its long form, so that `BANKDEFF` equals `BANKDEFFXXX`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Bic(String);
+pub struct Bic(CompactString);
 
 impl Bic {
     /// From either form.
     pub fn new(text: &str) -> Self {
-        Self(if text.len() == 8 { format!("{text}XXX") } else { text.into() })
+        Self(CompactString::new(text) + if text.len() == 8 { "XXX" } else { "" })
     }
 
     /// The same bank, without any branch.
@@ -113,7 +114,7 @@ impl Unit {
 
     pub(crate) fn amount(self, name: &'static str, minor_units: u128) -> Option<Element> {
         Some(Element {
-            currency: Some(self.currency.to_string()),
+            currency: Some(self.currency.to_string().into()),
             ..Element::leaf(name, self.number(minor_units)?)
         })
     }

@@ -102,7 +102,7 @@ impl Builder {
 
     fn start(&mut self, namespace: &str, tag: &BytesStart) -> Result<(), Problem> {
         let (name, depth) = (tag.local_name().into_inner(), self.open.len());
-        self.open.push(Element { name: name.to_owned().into(), ..Element::default() });
+        self.open.push(Element { name: name.into(), ..Element::default() });
         if depth == MAX_DEPTH {
             return Err("it is nested too deeply".into());
         }
@@ -139,7 +139,8 @@ impl Builder {
     }
 
     fn text(&mut self, text: &str) -> Result<(), Problem> {
-        if text.contains(is_forbidden) {
+        // Each such character begins with one of these bytes.
+        if text.bytes().any(|byte| byte < b' ' || byte == 0xef) && text.contains(is_forbidden) {
             return Err("it has a character that XML does not allow".into());
         }
         match self.open.last_mut() {
@@ -172,26 +173,41 @@ impl Builder {
 
 /// Writes a file whose root is in the namespace of the message with this name.
 pub fn file(root: &str, name: &str, children: &[Element]) -> String {
+    file_with(root, name, |out| children.iter().for_each(|child| write(child, out)))
+}
+
+/// The same, with the content that a function writes.
+pub fn file_with(root: &str, name: &str, content: impl FnOnce(&mut String)) -> String {
     let mut out = String::with_capacity(2048);
     out.extend([r#"<?xml version="1.0" encoding="UTF-8"?><"#, root, " xmlns=\"", NAMESPACE, name, "\">"]);
-    children.iter().for_each(|child| write(child, &mut out));
+    content(&mut out);
     out.extend(["</", root, ">"]);
     out
 }
 
 pub fn write(element: &Element, out: &mut String) {
-    out.extend(["<", &element.name]);
+    write_round(element, out, |_| {});
+}
+
+/// Writes an element, and after its children whatever `more` does.
+pub fn write_round(element: &Element, out: &mut String, more: impl FnOnce(&mut String)) {
+    out.push('<');
+    out.push_str(&element.name);
     if let Some(currency) = &element.currency {
-        out.extend([" Ccy=\"", &quick_xml::escape::escape(currency), "\""]);
+        out.extend([" Ccy=\"", &quick_xml::escape::escape(&**currency), "\""]);
     }
     out.push('>');
-    // A parser would read a bare carriage return as a line feed.
-    match partial_escape(&element.text) {
-        text if text.contains('\r') => out.push_str(&text.replace('\r', "&#13;")),
-        text => out.push_str(&text),
+    if element.text.bytes().any(|byte| matches!(byte, b'<' | b'>' | b'&' | b'\r')) {
+        // A parser would read a bare carriage return as a line feed.
+        out.push_str(&partial_escape(&*element.text).replace('\r', "&#13;"));
+    } else {
+        out.push_str(&element.text);
     }
     element.children.iter().for_each(|child| write(child, out));
-    out.extend(["</", &element.name, ">"]);
+    more(out);
+    out.push_str("</");
+    out.push_str(&element.name);
+    out.push('>');
 }
 
 /// Roughly the bytes that an element takes.

@@ -43,9 +43,9 @@ pub struct Payment {
     /// The bank that placed the hold.
     pub payer: MemberId,
     pub hold: Hold,
-    pub placed: Event,
+    pub placed: Arc<Event>,
     /// Its acceptance, rejection or expiry.
-    pub end: Option<Event>,
+    pub end: Option<Arc<Event>>,
     /// The positions of the events that it [concerns](Self::concerns), in order.
     pub later: Arc<Vec<Position>>,
 }
@@ -64,7 +64,7 @@ impl Payment {
 
     /// The event that settled it, if one has.
     pub fn acceptance(&self) -> Option<&Event> {
-        self.end.as_ref().filter(|end| end.movement.kind == MovementKind::Accept)
+        self.end.as_deref().filter(|end| end.movement.kind == MovementKind::Accept)
     }
 
     /// Its UETR alone.
@@ -108,7 +108,7 @@ impl History {
     /// Each event is counted whole or not at all, so a call that fails or is dropped leaves it true.
     async fn extend(&mut self, gateway: &Gateway, events: Vec<Event>) -> Result<(), Error> {
         let ledger = gateway.ledger();
-        for event in events {
+        for event in events.into_iter().map(Arc::new) {
             // Another gateway may have stored it. What is read about it must be no older.
             ledger.client().has_seen(event.position);
             let offer = match event.placed {

@@ -22,7 +22,7 @@ const INTERIM: [&str; 3] = ["RCVD", "ACTC", "PDNG"];
 
 /// The event that had ended a payment by then.
 fn end_by(payment: &Payment, when: When) -> Option<&Event> {
-    payment.end.as_ref().filter(|end| When::At(end.position) <= when)
+    payment.end.as_deref().filter(|end| When::At(end.position) <= when)
 }
 
 impl Desk {

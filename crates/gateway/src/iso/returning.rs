@@ -96,7 +96,7 @@ impl Sender {
         for payment in self.candidates(message, Side::Payee).await? {
             let sent = desk.sent_about(&payment).await?;
             if sent.iter().any(|event| event.position == logged.position) {
-                let is_lost = sent.iter().chain([&payment.placed]).any(|event| desk.gateway.is_lost(event));
+                let is_lost = sent.iter().chain([&*payment.placed]).any(|event| desk.gateway.is_lost(event));
                 return Ok(is_lost && desk.fits_agents(message, &payment).await?);
             }
         }

@@ -253,6 +253,9 @@ impl Sender {
 
 /// The first id by which a transaction names its payment.
 fn name_of(transaction: &Result<Transaction, Box<Refused>>) -> Option<String> {
+    if let Some(named) = transaction.as_ref().ok().filter(|it| !it.lacks_uetr()) {
+        return Some(named.uetr().to_string());
+    }
     let ids = transaction.as_ref().map_or_else(|refused| refused.ids.clone(), Transaction::ids);
     let original =
         transaction.as_ref().ok().and_then(|it| it.text("OrgnlTxId").or(it.text(ORIGINAL_MESSAGE)));
