@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use epochal_client::resolver::Waiting;
 use epochal_client::{
-    AccountLimits, Client, DecryptionKey, SealError, SigningKey, StatementError, VerifiedBalance,
+    AccountLimits, Client, DecryptionKey, Period, ProvedPeriod, SealError, SigningKey, StatementError,
+    VerifiedBalance,
 };
 use epochal_protocol::{
-    Account, AccountId, AccountStatement, ClientId, EncryptionKey, Hash, Mark, MemberId, NetworkId, Position,
+    Account, AccountId, ClientId, EncryptionKey, Hash, Line, Mark, MemberId, NetworkId, NotCovered, Position,
     Receipt, Reference, Request, Sender, Time,
 };
 use futures_util::future::try_join_all;
+use futures_util::stream::BoxStream;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -68,6 +70,15 @@ impl Balance {
     fn of(id: AccountId, read: VerifiedBalance) -> Option<Self> {
         Some(Self { id, account: read.account?, position: read.position, time: read.time })
     }
+}
+
+/// A period's lines, a page at a time.
+pub(crate) fn lines_of(period: ProvedPeriod) -> BoxStream<'static, Result<Vec<Line>, Error>> {
+    let pages = futures_util::stream::try_unfold(period, async |mut period| {
+        let page = period.next_page().await.map_err(|error| Error::Unavailable(error.to_string()))?;
+        Ok(page.map(|page| (page.lines, period)))
+    });
+    futures_util::StreamExt::boxed(pages)
 }
 
 /// A running gateway. It is cheap to clone.
@@ -447,31 +458,25 @@ impl Gateway {
         Ok(all.into_values().take(limit).collect())
     }
 
-    /// The proved statement of a period. It reads all of the account's lines after the mark.
+    /// The proved totals of a period, whose lines come in pages.
     pub async fn statement(
         &self,
         caller: &Caller,
         id: AccountId,
-        mark: Mark,
-        since: Option<Time>,
-        until: Option<Time>,
-    ) -> Result<AccountStatement, Error> {
+        period: Period,
+    ) -> Result<ProvedPeriod, Error> {
         self.ledger().own_account(caller, id).await?;
         self.0.stream.draw_level().await?;
-        let mut statement = self.ledger().client().proved_statement(id, mark, TIMEOUT).await.map_err(
-            |error| match error {
-                StatementError::Call(error) => error.into(),
-                error if mark == Mark::default() => Error::Unavailable(error.to_string()),
-                error => Error::Invalid(error.to_string()),
-            },
-        )?;
-        if let Some(until) = until {
-            statement = statement.before(until).map_err(|why| Error::Invalid(why.to_string()))?;
+        match Box::pin(self.ledger().client().proved_period(id, period, TIMEOUT)).await {
+            Ok(proved) if period.until.is_some() && !proved.is_over => {
+                Err(Error::Invalid(NotCovered::NotOver.to_string()))
+            }
+            Ok(proved) => Ok(proved),
+            Err(StatementError::Call(error)) => Err(error.into()),
+            Err(StatementError::NotCovered(why)) => Err(Error::Invalid(why.to_string())),
+            Err(error) if period.after == Mark::default() => Err(Error::Unavailable(error.to_string())),
+            Err(error) => Err(Error::Invalid(error.to_string())),
         }
-        if let Some(since) = since {
-            statement = statement.since(since).map_err(|why| Error::Invalid(why.to_string()))?;
-        }
-        Ok(statement)
     }
 
     /// The payments that wait to be netted from the caller's accounts, oldest first.

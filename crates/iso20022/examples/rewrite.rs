@@ -60,21 +60,17 @@ fn passed_on(stamp: &Stamp, answer: &Transaction) -> String {
 fn consequences(stamp: &Stamp, payment: &Transaction) -> [String; 5] {
     let (unit, bank) = (Unit { currency: "EUR".parse().unwrap(), decimals: 2 }, Bic::new("BANKDEFF"));
     let (id, time) = (PaymentId { position: Position(1), index: 0 }, stamp.time);
-    let report = || {
-        let mut report = Report::new(AccountId(1), unit, DAYS, 0, 0);
+    let (report, entries) = {
+        let (mut report, mut entries) = (Report::new(AccountId(1), unit, DAYS, 0, 0), String::new());
         for (kind, original) in [(MovementKind::Accept, None), (MovementKind::Return, Some(id))] {
             let (from, to, reference) = (Some(AccountId(0)), Some(AccountId(1)), Some(Reference([7; 16])));
             let movement = Movement { kind, from, to, amount: 5, reference, hold: None, original, index: 0 };
             let banks = [Some(bank.clone()), Some(bank.clone())];
-            report.add(&Booking {
-                id,
-                time,
-                movement,
-                banks,
-                payment: original.is_none().then(|| payment.clone()),
-            });
+            let payment = original.is_none().then(|| payment.clone());
+            report.count(&movement);
+            report.write_entry(&Booking { id, time, movement, banks, payment }, &mut entries);
         }
-        report
+        (report, entries)
     };
     let (ids, reason) = (payment.ids(), Reason::new("AC04", "closed"));
     let returned = Transaction::plain_return(stamp, DAYS, &ids, unit, 5, &reason).unwrap();
@@ -83,7 +79,7 @@ fn consequences(stamp: &Stamp, payment: &Transaction) -> [String; 5] {
         stamp.business_header(payment.kind().name(), &bank, &bank),
         status_report(stamp, &[status]),
         returned.to_xml(),
-        report().statement(stamp, [time, time], true).unwrap(),
-        report().notification(stamp).unwrap(),
+        report.statement(stamp, [time, time], true).unwrap().join(&entries),
+        report.notification(stamp).unwrap().join(&entries),
     ]
 }

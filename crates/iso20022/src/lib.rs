@@ -40,7 +40,7 @@ pub use answer::answer_report;
 pub use flaw::Flaw;
 pub use kind::Kind;
 pub use message::{Message, Refused, Unreadable};
-pub use statement::{Booking, Report, held_change};
+pub use statement::{Booking, Report};
 pub use status::{Ids, Posting, Reason, State, Status, refusal, status_report};
 pub use transaction::Transaction;
 pub use values::{Bic, Stamp, Uetr, Unit};

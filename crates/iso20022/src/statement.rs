@@ -10,11 +10,6 @@ use crate::transaction::Transaction;
 use crate::values::{Bic, Stamp, Uetr, Unit, business_date, date_time};
 use crate::xml;
 
-/// By how much a movement changes what an account has on hold.
-pub fn held_change(movement: &Movement, account: AccountId) -> i128 {
-    movement.held_change(account)
-}
-
 /// A line of an account's statement.
 pub struct Booking {
     /// Its id.
@@ -29,7 +24,8 @@ pub struct Booking {
     pub payment: Option<Transaction>,
 }
 
-/// A statement or a notification that is being written. It keeps text and no tree, since a day may have a million entries.
+/// A statement or a notification. Its totals come before its entries, and a day may have millions of those. So each line is first
+/// [counted](Self::count), and its [entry](Self::write_entry) is written later, between the two halves of the rest.
 pub struct Report {
     account: AccountId,
     unit: Unit,
@@ -39,7 +35,6 @@ pub struct Report {
     held: i128,
     /// The count and the sum of credits, and of debits.
     totals: [(u64, u128); 2],
-    entries: String,
     /// Whether some amount was too large or too fine for ISO 20022.
     is_unfit: bool,
 }
@@ -48,37 +43,34 @@ impl Report {
     /// Begins with the ledger's balance, and what is on hold, before the first line. Entries get their value dates from `days`.
     pub fn new(account: AccountId, unit: Unit, days: BusinessDays, balance: u64, held: u64) -> Self {
         let (available, held) = (i128::from(balance), i128::from(held));
-        let (opening, totals, entries) = (available + held, [(0, 0); 2], String::new());
-        Self {
-            account,
-            unit,
-            days,
-            opening,
-            available,
-            held,
-            totals,
-            entries,
-            is_unfit: unit.number(0).is_none(),
-        }
+        let (opening, totals) = (available + held, [(0, 0); 2]);
+        Self { account, unit, days, opening, available, held, totals, is_unfit: unit.number(0).is_none() }
     }
 
     /// By how much a movement changes the booked balance. It is an entry unless that is zero.
     pub fn booked_change(&self, movement: &Movement) -> i128 {
-        movement.change(self.account) + held_change(movement, self.account)
+        movement.change(self.account) + movement.held_change(self.account)
     }
 
-    /// Adds the next line. Every line must be added, in order.
-    pub fn add(&mut self, line: &Booking) {
-        self.available += line.movement.change(self.account);
-        self.held += held_change(&line.movement, self.account);
-        let change = self.booked_change(&line.movement);
+    /// Adds a line to the balances and the totals. Every line must be counted.
+    pub fn count(&mut self, movement: &Movement) {
+        self.available += movement.change(self.account);
+        self.held += movement.held_change(self.account);
+        let change = self.booked_change(movement);
         if change != 0 {
             let (count, sum) = &mut self.totals[usize::from(change < 0)];
             (*count, *sum) = (*count + 1, *sum + change.unsigned_abs());
-            match self.entry(line, change) {
-                Some(entry) => xml::write(&entry, &mut self.entries),
-                None => self.is_unfit = true,
-            }
+            self.is_unfit |= self.unit.number(change.unsigned_abs()).is_none();
+        }
+    }
+
+    /// Appends the entry of a line that was counted, if it has one.
+    pub fn write_entry(&self, line: &Booking, out: &mut String) {
+        let change = self.booked_change(&line.movement);
+        if change != 0
+            && let Some(entry) = self.entry(line, change)
+        {
+            xml::write(&entry, out);
         }
     }
 
@@ -143,9 +135,9 @@ impl Report {
         Some(entry)
     }
 
-    /// The camt.053 for a period. Its last balances are interim ones unless the period is over. Returns `None` if ISO 20022
+    /// What comes before and after the entries of a period's camt.053. Its last balances are interim ones unless the period is over. Returns `None` if ISO 20022
     /// cannot state one of the amounts.
-    pub fn statement(self, stamp: &Stamp, [from, to]: [Time; 2], is_over: bool) -> Option<String> {
+    pub fn statement(&self, stamp: &Stamp, [from, to]: [Time; 2], is_over: bool) -> Option<[String; 2]> {
         let balance = |code, amount: i128, time| {
             let amount = self.unit.amount("Amt", amount.try_into().ok()?)?;
             let balance =
@@ -163,8 +155,8 @@ impl Report {
         self.finish(["camt.053.001.08", "BkToCstmrStmt", "Stmt"], stamp, parts)
     }
 
-    /// The camt.054, which has the same entries and no balances.
-    pub fn notification(self, stamp: &Stamp) -> Option<String> {
+    /// The same for the camt.054, which has the same entries and no balances.
+    pub fn notification(&self, stamp: &Stamp) -> Option<[String; 2]> {
         let parts = vec![self.account()];
         self.finish(["camt.054.001.08", "BkToCstmrDbtCdtNtfctn", "Ntfctn"], stamp, parts)
     }
@@ -175,11 +167,11 @@ impl Report {
     }
 
     fn finish(
-        mut self,
+        &self,
         [name, root, report]: [&'static str; 3],
         stamp: &Stamp,
         parts: Vec<Element>,
-    ) -> Option<String> {
+    ) -> Option<[String; 2]> {
         let total = |name, (count, sum): (u64, u128)| {
             let total = Element::new(name).with(Element::leaf("NbOfNtries", count.to_string()));
             total.with_text("Sum", self.unit.number(sum).as_deref())
@@ -196,8 +188,6 @@ impl Report {
         let frame =
             xml::file("Document", name, &[Element::new(root).with(stamp.group_header()).with(content)]);
         let (before, after) = frame.split_at(frame.len() - format!("</{report}></{root}></Document>").len());
-        self.entries.insert_str(0, before);
-        self.entries.push_str(after);
-        (!self.is_unfit).then_some(self.entries)
+        (!self.is_unfit).then(|| [before.into(), after.into()])
     }
 }

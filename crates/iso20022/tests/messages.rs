@@ -242,6 +242,7 @@ fn a_users_text_stays_text() {
 fn a_statement_books_a_hold_when_it_is_accepted_and_counts_open_ones_in_its_balance() {
     use MovementKind::{Accept, Expire, Hold, Transfer};
     let (ours, theirs) = (AccountId(1), AccountId(2));
+    let mut entries = String::new();
     let mut report = Report::new(
         ours,
         euro(),
@@ -256,9 +257,16 @@ fn a_statement_books_a_hold_when_it_is_accepted_and_counts_open_ones_in_its_bala
         let movement =
             Movement { kind, from, to, amount, reference: None, hold: None, original: None, index: 0 };
         let id = PaymentId { position: Position(nth), index: 0 };
-        report.add(&Booking { id, time: Time(nth), movement, banks: [None, None], payment: None });
+        report.count(&movement);
+        report.write_entry(
+            &Booking { id, time: Time(nth), movement, banks: [None, None], payment: None },
+            &mut entries,
+        );
     }
-    let xml = report.statement(&Stamp { id: "1".into(), time: Time(9) }, [Time(0), Time(9)], true).unwrap();
+    let xml = report
+        .statement(&Stamp { id: "1".into(), time: Time(9) }, [Time(0), Time(9)], true)
+        .unwrap()
+        .join(&entries);
     let amounts =
         Vec::from_iter(xml.split(r#"<Amt Ccy="EUR">"#).skip(1).map(|rest| rest.split('<').next().unwrap()));
     assert_eq!(amounts, ["103.00", "100.01", "92.24", "3.00", "3.00", "0.01", "0.01"]);

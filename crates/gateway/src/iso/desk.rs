@@ -140,16 +140,18 @@ impl Desk {
     }
 
     /// Does work on all cores, and gives the results in order. The items wait together, so that their reads share statements.
-    pub fn each<T: Send + 'static, R: Send + 'static, F>(
+    pub fn each<T: Send + 'static, R: Send + 'static, F, W>(
         &self,
         items: Vec<T>,
-        work: impl Fn(Self, T) -> F + Copy + Send + 'static,
-    ) -> impl Stream<Item = Result<R, Error>>
+        work: W,
+    ) -> impl Stream<Item = Result<R, Error>> + use<T, R, F, W>
     where
+        W: Fn(Self, T) -> F + Copy + Send + 'static,
         F: Future<Output = Result<R, Error>> + Send + 'static,
     {
+        let desk = self.clone();
         let tasks = stream::iter(items).chunks(ITEMS_PER_TASK).map(move |part| {
-            let desk = self.clone();
+            let desk = desk.clone();
             let works = stream::iter(part).map(move |item| work(desk.clone(), item));
             tokio::spawn(works.buffered(ITEMS_PER_TASK).collect::<Vec<_>>())
         });

@@ -28,6 +28,7 @@ use crate::json::accounts::Period;
 use crate::json::events::Page;
 use crate::json::input::{self, Named, Options, field, optional};
 
+const XML: &str = "application/xml";
 const MAX_BODY_BYTES: usize = 16 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A longer message takes over a millisecond to read, so it is read where it holds no other call up.
@@ -59,7 +60,7 @@ impl FromRequestParts<Gateway> for Desk {
 }
 
 fn xml(text: String) -> impl IntoResponse {
-    ([(CONTENT_TYPE, "application/xml")], text)
+    ([(CONTENT_TYPE, XML)], text)
 }
 
 fn fresh_stamp() -> Stamp {
@@ -127,9 +128,7 @@ async fn report<const HAS_BALANCES: bool>(
     Named(account): Named,
     Options(period): Options<Period>,
 ) -> Result<Response, Error> {
-    let (mark, since, until) = period.read()?;
-    let (account, period) =
-        (field("account", &account, AccountId::parse)?, statements::Period { mark, since, until });
-    let (text, mark) = statements::write(&desk, account, period, HAS_BALANCES).await?;
-    Ok(([("epochal-mark", mark.to_string())], xml(text)).into_response())
+    let (account, period) = (field("account", &account, AccountId::parse)?, period.read()?);
+    let (parts, mark) = statements::write(desk, account, period, HAS_BALANCES).await?;
+    Ok(([("epochal-mark", mark.to_string())], crate::http::streamed(XML, parts).await?).into_response())
 }

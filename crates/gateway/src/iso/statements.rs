@@ -1,86 +1,67 @@
 //! camt.053 and camt.054, from a proved statement and the messages that its payments carried.
 
-use std::pin::pin;
+use std::sync::Arc;
 
-use epochal_iso20022::{Booking, Report, Stamp, Transaction, held_change};
-use epochal_protocol::{AccountId, Line, Mark, MovementKind, NotCovered, PaymentId, Position, Time};
-use futures_util::StreamExt;
+use epochal_client::Period;
+use epochal_iso20022::{Booking, Report, Stamp, Transaction};
+use epochal_protocol::{AccountId, Line, Mark, MovementKind, PaymentId};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::error::Error;
+use crate::gateway::lines_of;
 use crate::iso::desk::{Desk, Stop};
 use crate::iso::history::Side;
 
-/// About 250 MB of XML.
-const MAX_ENTRIES: usize = 200_000;
-
-pub struct Period {
-    pub mark: Mark,
-    pub since: Option<Time>,
-    pub until: Option<Time>,
-}
-
-/// The camt.053 or else the camt.054, and the mark at which it ends.
+/// The camt.053 or else the camt.054 in parts, and the mark at which it ends.
 pub async fn write(
-    desk: &Desk,
+    desk: Desk,
     account: AccountId,
-    period: Period,
+    asked: Period,
     has_balances: bool,
-) -> Result<(String, Mark), Error> {
-    let Desk { gateway, caller, .. } = desk;
+) -> Result<(impl Stream<Item = Result<Vec<u8>, Error>>, Mark), Error> {
+    let Desk { gateway, caller, .. } = &desk;
     gateway.catch_up().await?;
-    let balance = gateway.balance(caller, account).await?;
-    let mut statement = gateway.statement(caller, account, period.mark, None, None).await?;
-    if balance.position < period.mark.position {
-        return Err(Error::Unavailable("the ledger had not reached the mark".into()));
-    }
-    // The statement was read later than the balance, so it has every step of a hold that lies between its start and that.
-    let steps = Vec::from_iter(
-        statement.lines.iter().map(|line| (line.position, held_change(&line.movement, account))),
-    );
-    let held_through =
-        |end: Position| steps.iter().filter(|(at, _)| *at <= end).map(|(_, change)| change).sum::<i128>();
-
-    let uncovered = |why: NotCovered| Error::Invalid(why.to_string());
-    if let Some(until) = period.until {
-        statement = statement.before(until).map_err(uncovered)?;
-    }
-    if let Some(since) = period.since {
-        statement = statement.since(since).map_err(uncovered)?;
-    }
-    let held = i128::from(balance.account.held) - held_through(balance.position)
-        + held_through(statement.start.position);
-    let held = held.try_into().map_err(|_| Error::Invalid("the mark is not this account's".into()))?;
-
-    let (unit, days) = (desk.unit(balance.account.currency).await?, gateway.ledger().calendar.days().await?);
-    let mut report = Report::new(account, unit, days, statement.opening, held);
-    if statement.lines.iter().filter(|line| report.booked_change(&line.movement) != 0).count() > MAX_ENTRIES {
-        return Err(Error::Invalid(format!(
-            "the period has over {MAX_ENTRIES} entries; ask for it in parts, with `until`"
-        )));
-    }
+    let period = gateway.statement(caller, account, asked).await?;
+    let (_, currency) = gateway.ledger().own_account(caller, account).await?;
+    let (unit, days) = (desk.unit(currency).await?, gateway.ledger().calendar.days().await?);
+    let (mut report, mut first) =
+        (Report::new(account, unit, days, period.opening, period.opening_held), None);
+    let counting = lines_of(period.clone()).try_for_each(|lines| {
+        first = first.or(lines.first().map(|line| line.time));
+        lines.iter().for_each(|line| report.count(&line.movement));
+        std::future::ready(Ok(()))
+    });
+    counting.await?;
     // The messages come from the stream, which must have every line of the statement.
     gateway.catch_up().await?;
-    let first = statement.lines.first().map_or(statement.time, |line| line.time);
-    let times = [period.since.unwrap_or(first), statement.time];
-    let mut bookings = pin!(desk.each(statement.lines, move |desk, line| booking(desk, account, line)));
-    while let Some(booking) = bookings.next().await {
-        report.add(&booking?);
-    }
 
-    let identity = format!("{has_balances} {account} {} {times:?}", statement.start);
+    let times = [asked.since.or(first).unwrap_or(period.time), period.time];
+    let identity = format!("{has_balances} {account} {} {times:?}", period.start);
     let stamp =
         Stamp { id: blake3::hash(identity.as_bytes()).to_hex()[..32].into(), time: epochal_client::now() };
-    let xml = if has_balances {
-        report.statement(&stamp, times, period.until.is_some())
+    let frame = if has_balances {
+        report.statement(&stamp, times, period.is_over)
     } else {
         report.notification(&stamp)
     };
-    let unfit = || {
-        Error::Invalid(
-            "ISO 20022 allows currencies of three letters, and amounts of 18 digits and 5 decimals".into(),
-        )
-    };
-    Ok((xml.ok_or_else(unfit)?, statement.mark))
+    let unfit = "ISO 20022 allows currencies of three letters, and amounts of 18 digits and 5 decimals";
+    let [before, after] =
+        frame.ok_or(Error::Invalid(unfit.into()))?.map(|text| stream::iter([Ok(text.into())]));
+
+    let (report, mark) = (Arc::new(report), period.mark);
+    let entries = lines_of(period).map_ok(move |mut lines| {
+        lines.retain(|line| report.booked_change(&line.movement) != 0);
+        let lines = lines.into_iter().map(|line| (report.clone(), line)).collect();
+        let entries = desk.each(lines, move |desk, (report, line): (Arc<Report>, Line)| async move {
+            let mut text = String::new();
+            report.write_entry(&booking(desk, account, line).await?, &mut text);
+            Ok(text.into_bytes())
+        });
+        entries
+            .ready_chunks(64)
+            .map(|texts| Ok(texts.into_iter().collect::<Result<Vec<_>, Error>>()?.concat()))
+    });
+    Ok((before.chain(entries.try_flatten()).chain(after), mark))
 }
 
 async fn booking(

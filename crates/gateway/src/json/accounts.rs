@@ -4,14 +4,14 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use epochal_input::parse_time;
-use epochal_protocol::{AccountId, Mark, Time};
-use futures_util::{StreamExt, stream};
+use epochal_protocol::AccountId;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::caller::Caller;
 use crate::error::Error;
-use crate::gateway::{Balance, Gateway};
+use crate::gateway::{Balance, Gateway, lines_of};
 use crate::http::{Problem, streamed_list};
 use crate::json::events::{MAX_PAGE, Part, limit};
 use crate::json::input::{Named, Options, field, optional};
@@ -127,17 +127,18 @@ pub struct Period {
     since: Option<String>,
     /// The first moment after it, which must have passed.
     until: Option<String>,
-    /// The `mark` of an earlier statement, after which this one begins. Without one, the gateway reads the account's whole history.
+    /// The `mark` of an earlier statement, after which this one begins. Without one or `since`, it has the account's whole history.
     mark: Option<String>,
 }
 
 impl Period {
-    pub fn read(&self) -> Result<(Mark, Option<Time>, Option<Time>), Error> {
+    pub fn read(&self) -> Result<epochal_client::Period, Error> {
         let mark = optional("mark", &self.mark, str::parse)?.unwrap_or_default();
         // In a URL, the plus sign of an offset reads as a space unless it was escaped.
         let time =
             |text: &str| parse_time(text).or_else(|why| parse_time(&text.replace(' ', "+")).or(Err(why)));
-        Ok((mark, optional("since", &self.since, time)?, optional("until", &self.until, time)?))
+        let (since, until) = (optional("since", &self.since, time)?, optional("until", &self.until, time)?);
+        Ok(epochal_client::Period { after: mark, since, until })
     }
 }
 
@@ -173,23 +174,24 @@ pub async fn get_statement(
     caller: Caller,
     Named(account): Named,
     Options(period): Options<Period>,
-) -> Result<Json<Statement>, Error> {
+) -> Result<Response, Error> {
     let id = field("account", &account, AccountId::parse)?;
-    let (mark, since, until) = period.read()?;
-    let statement = gateway.statement(&caller, id, mark, since, until).await?;
+    let period = gateway.statement(&caller, id, period.read()?).await?;
     let currency = gateway.ledger().currency(gateway.ledger().own_account(&caller, id).await?.1).await?;
-    let lines = statement.lines.iter().map(|line| Line {
-        movement: Movement::new(&line.movement, (line.position, line.time), id, &currency),
-        balance: currency.format(line.balance.into()),
-    });
-    Ok(Json(Statement {
+    let totals = Statement {
         account: id.printed(),
         currency: currency.currency.to_string(),
-        opening: currency.format(statement.opening.into()),
-        closing: currency.format(statement.closing.into()),
-        mark: statement.mark.to_string(),
-        lines: lines.collect(),
-    }))
+        opening: currency.format(period.opening.into()),
+        closing: currency.format(period.closing.into()),
+        mark: period.mark.to_string(),
+        lines: Vec::new(),
+    };
+    let view = move |line: epochal_protocol::Line| Line {
+        movement: Movement::new(&line.movement, (line.position, line.time), id, &currency),
+        balance: currency.format(line.balance.into()),
+    };
+    let pages = lines_of(period).map_ok(move |lines| stream::iter(lines).map(view).chunks(MAX_PAGE).map(Ok));
+    streamed_list(totals, "lines", pages.try_flatten()).await
 }
 
 /// Saved as a file, this is what `epochal receipt verify` takes.

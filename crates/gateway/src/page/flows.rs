@@ -9,7 +9,6 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_iso20022::held_change;
 use epochal_protocol::{BusinessDays, Currency, Time, codec};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -44,7 +43,7 @@ struct Count {
 impl Count {
     /// A hold counts when it is accepted. A payment between two of the caller's accounts changes no position, and does not count.
     async fn add(&mut self, gateway: &Gateway, caller: &Caller, event: &Event) -> Result<(), Error> {
-        let change = event.change() + held_change(&event.movement, event.account);
+        let change = event.change() + event.movement.held_change(event.account);
         if change == 0 {
             return Ok(());
         }

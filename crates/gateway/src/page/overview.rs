@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::State;
-use epochal_iso20022::held_change;
 use epochal_protocol::{Currency, Transfer};
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
@@ -68,8 +67,7 @@ async fn at_one_position(gateway: &Gateway, caller: &Caller) -> Result<(Vec<Bala
                     // These are undone oldest first, so a sum may pass through a value that no account can have.
                     let account = &mut balances[nth].account;
                     account.balance = account.balance.wrapping_sub(event.change() as _);
-                    account.held =
-                        account.held.wrapping_sub(held_change(&event.movement, event.account) as _);
+                    account.held = account.held.wrapping_sub(event.movement.held_change(event.account) as _);
                 }
             } else if let Some(hold) = OpenHold::placed_by(event) {
                 holds.insert(place, hold);
