@@ -11,12 +11,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_client::Feed;
+use epochal_client::{Feed, FeedEntry};
 use epochal_protocol::{AccountId, ClientId, Position, codec};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{join_all, select_all, try_join_all};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::error::Error;
 use crate::events::asking::keep_asking;
@@ -26,14 +27,18 @@ use crate::events::numbers;
 use crate::events::recent::Recent;
 use crate::events::stream::{Asked, Progress, Stream, gone_back};
 use crate::events::writer::Writer;
-use crate::ledger::{Ledger, too_few_answers};
+use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
 use crate::metrics::Metrics;
 use crate::store::keys::{Lock, Table, Writes, count};
 
-/// The pause between rounds while there has been an event within `BUSY_FOR`, and otherwise.
-const BUSY_GAP: Duration = Duration::from_millis(20);
-const BUSY_FOR: Duration = Duration::from_secs(2);
-const IDLE_GAP: Duration = Duration::from_millis(200);
+/// How long an endpoint may hold a call while a feed has no news.
+const PUSH_WAIT: Duration = Duration::from_secs(2);
+/// How often the copier looks meanwhile whether the log has gone on, since that endpoint may have frozen.
+const WATCH_GAP: Duration = Duration::from_millis(200);
+/// The least time between two calls that bring nothing.
+const POLL_GAP: Duration = Duration::from_millis(20);
+/// News in one feed has all the others read, so each of them adds this much to the time between two rounds.
+const GAP_FOR_EACH_FEED: Duration = Duration::from_micros(200);
 /// The pause between rounds while the copier is not live.
 const ROUND_GAP: Duration = Duration::from_millis(50);
 const FAILURE_GAP: Duration = Duration::from_secs(1);
@@ -167,8 +172,7 @@ impl Copier {
     /// Adds the feeds' events to memory. It returns at a gap, or when another feed is to be followed.
     async fn follow(&mut self, sources: &mut Sources) -> Result<(), Error> {
         let (stream, no_stalls) = (self.stream.clone(), BTreeMap::new());
-        let (mut asked, mut written, mut busy_until) =
-            (stream.asked.subscribe(), stream.written.subscribe(), Instant::now());
+        let (mut asked, mut written) = (stream.asked.subscribe(), stream.written.subscribe());
         loop {
             let (before, goal) = (*asked.borrow_and_update(), self.ledger.client().seen());
             let found = self.look_for_owners().await?;
@@ -176,37 +180,75 @@ impl Copier {
                 return Ok(());
             }
             self.note_owners(found, goal);
-            let mut due = Vec::from_iter(sources.iter_mut());
-            loop {
-                self.read_pages(due).await?;
-                if sources.values().any(|source| !source.gaps.is_empty()) {
-                    return Ok(());
-                }
+            let (began, mut last) = (Instant::now(), None);
+            while sources.values().all(|source| source.gaps.is_empty()) {
                 let through = through(sources).unwrap_or(goal);
-                if self.publish(sources, through) {
-                    busy_until = Instant::now() + BUSY_FOR;
-                }
+                last = self.publish(sources, through).or(last);
                 _ = written.wait_for(|()| !stream.recent.read().as_ref().is_some_and(Recent::is_full)).await;
                 if through >= goal {
                     break;
                 }
-                due = lagging(sources, through, goal);
+                self.read_pages(lagging(sources, through, goal)).await?;
+            }
+            if sources.values().any(|source| !source.gaps.is_empty()) {
+                return Ok(());
             }
             self.report(before, &no_stalls);
-            _ = timeout(if Instant::now() < busy_until { BUSY_GAP } else { IDLE_GAP }, asked.changed()).await;
+            let others = sources.len() + self.accounts.len() - 1;
+            if others > 0 {
+                sleep_until(began + POLL_GAP.min(GAP_FOR_EACH_FEED * others as u32)).await;
+            }
+            // Events beyond the goal are held back by the other feeds, or by accounts that may have been opened since.
+            let is_held_back = last > Some(goal) && !self.accounts.is_empty();
+            if !is_held_back && sources.values().all(|source| source.events.is_empty()) {
+                self.await_news(sources, &mut asked).await?;
+            }
         }
     }
 
-    /// Moves the events through a position to memory, and says whether there were any.
-    fn publish(&self, sources: &mut Sources, through: Position) -> bool {
+    /// Waits until an endpoint pushes some feed's next entries, or the log is known to have gone on.
+    async fn await_news(
+        &self,
+        sources: &mut Sources,
+        asked: &mut watch::Receiver<Asked>,
+    ) -> Result<(), Error> {
+        let (began, through) = (Instant::now(), through(sources).unwrap_or_default());
+        let pushes = select_all(sources.iter_mut().map(|(&owner, source)| {
+            Box::pin(async move { (owner, source.feed.next_entries(PUSH_WAIT, TIMEOUT).await) })
+        }));
+        let gone_on = async {
+            sleep(WATCH_GAP).await;
+            while self.ledger.client().seen() <= through {
+                sleep(WATCH_GAP).await;
+            }
+        };
+        let pushed = tokio::select! {
+            (pushed, ..) = pushes => pushed,
+            _ = asked.changed() => return Ok(()),
+            () = gone_on => return Ok(()),
+        };
+        let source = sources.get_mut(&pushed.0).expect("it is one of them");
+        match pushed {
+            (owner, Ok(entries)) if !entries.is_empty() => return self.add(owner, source, entries).await,
+            (_, Ok(_)) => {}
+            // A plain read tells a gap from a stall.
+            (owner, Err(_)) => self.read_page(owner, source).await?,
+        }
+        _ = timeout_at(began + POLL_GAP, asked.changed()).await;
+        Ok(())
+    }
+
+    /// Moves the events through a position to memory, and gives the position of the last.
+    fn publish(&self, sources: &mut Sources, through: Position) -> Option<Position> {
         let mut events = Vec::new();
         for source in sources.values_mut() {
             events.extend(source.events.drain(..source.ready(through)).map(Arc::new));
         }
         events.sort_by_key(|event| event.cursor);
-        let has_grown = !events.is_empty();
+        let last = events.last().map(|event| event.position);
         self.stream.recent.write().as_mut().expect("the copier is live").extend(events, through.next());
-        self.stream.grown.send_if_modified(|()| has_grown)
+        self.stream.grown.send_if_modified(|()| last.is_some());
+        last
     }
 
     /// The owners that the ledger now shows, of the accounts whose owners were unknown.
@@ -322,13 +364,15 @@ impl Copier {
     }
 
     async fn read_page(&self, owner: ClientId, source: &mut Source) -> Result<(), Error> {
-        let notices = match gaps::next_page(owner, &mut source.feed, &mut source.gaps).await? {
-            Page::Notices(notices) => notices,
-            Page::Stalled(why) => return Err(source.stall.insert(why).clone()),
-        };
-        for notice in notices {
-            Event::add_all(&self.ledger, owner, &notice.receipt.entry, &notice.accounts, &mut source.events)
-                .await?;
+        match gaps::next_page(owner, &mut source.feed, &mut source.gaps).await? {
+            Page::Entries(entries) => self.add(owner, source, entries).await,
+            Page::Stalled(why) => Err(source.stall.insert(why).clone()),
+        }
+    }
+
+    async fn add(&self, owner: ClientId, source: &mut Source, entries: Vec<FeedEntry>) -> Result<(), Error> {
+        for FeedEntry { entry, accounts } in entries {
+            Event::add_all(&self.ledger, owner, &entry, &accounts, &mut source.events).await?;
         }
         Ok(())
     }

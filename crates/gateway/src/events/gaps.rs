@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochal_client::{Code, Feed, FeedPage};
-use epochal_protocol::{ClientId, NetworkId, Notice, Position, codec};
+use epochal_client::{Code, Feed, FeedEntry, FeedPage};
+use epochal_protocol::{ClientId, NetworkId, Position, codec};
 
 use crate::error::Error;
 use crate::events::cursor::Cursor;
@@ -18,20 +18,20 @@ use crate::store::transactions::Store;
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
 pub enum Page {
-    Notices(Vec<Notice>),
+    Entries(Vec<FeedEntry>),
     /// No endpoint gives the next entry, and it cannot be passed.
     Stalled(Error),
 }
 
 /// The feed's next page. If that lies beyond a gap, the position after the gap is added to `ends`.
 pub async fn next_page(owner: ClientId, feed: &mut Feed, ends: &mut Vec<Position>) -> Result<Page, Error> {
-    match feed.next_page(TIMEOUT).await {
+    match feed.next_entries(Duration::ZERO, TIMEOUT).await {
         Err(error) if is_missing(&error) => {}
         // Damage that is being mended, or an archive that is down, may hold up this feed alone.
         Err(error @ epochal_client::Error::Unknown { code: Some(Code::NotYet), .. }) => {
             return Ok(Page::Stalled(error.into()));
         }
-        notices => return Ok(Page::Notices(notices?)),
+        entries => return Ok(Page::Entries(entries?)),
     }
     let earlier_gaps = ends.len();
     loop {
@@ -41,7 +41,12 @@ pub async fn next_page(owner: ClientId, feed: &mut Feed, ends: &mut Vec<Position
                 ends.truncate(earlier_gaps);
                 ends.push(feed.position());
             }
-            Ok(FeedPage::Notices(notices)) => return Ok(Page::Notices(notices)),
+            Ok(FeedPage::Notices(notices)) => {
+                let entries = notices
+                    .into_iter()
+                    .map(|it| FeedEntry { entry: it.receipt.entry, accounts: it.accounts });
+                return Ok(Page::Entries(entries.collect()));
+            }
             Err(error) if is_missing(&error) => {
                 return Ok(Page::Stalled(Error::Unavailable(format!(
                     "no endpoint gives the feed of client {owner} from position {}; it needs one that has that history and \

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochal_client::FeedEntry;
 use epochal_protocol::{AccountId, ClientId, Movement, codec};
 use tokio::time::sleep;
 
@@ -92,9 +93,10 @@ pub async fn events_between(
     for &owner in owners {
         let (mut feed, mut events) = (ledger.client().feed(owner, after.position()), Vec::new());
         while events.len() < limit && feed.through() < before.position() {
-            let notices = feed.next_page(TIMEOUT).await.map_err(unreadable)?;
-            for notice in &notices {
-                Event::add_all(ledger, owner, &notice.receipt.entry, &notice.accounts, &mut events).await?;
+            for FeedEntry { entry, accounts } in
+                feed.next_entries(Duration::ZERO, TIMEOUT).await.map_err(unreadable)?
+            {
+                Event::add_all(ledger, owner, &entry, &accounts, &mut events).await?;
             }
             events.retain(|event| after < event.cursor && event.cursor < before);
         }
