@@ -1,6 +1,6 @@
 //! Decides whether a caller may give an order, and makes the operation that carries it out.
 
-use epochal_client::seal;
+use epochal_client::{Sealer, seal};
 use epochal_protocol::{
     AccountId, Currency, Details, HoldId, Operation, PaymentId, Reference, RequestId, Sequence, Time,
     Transfer, UNTIL_DEADLINE, codec,
@@ -74,11 +74,16 @@ impl Drafter<'_> {
             (reason, None) => bare.with(Details { reason: reason.clone(), sealed: None }),
             (reason, Some(text)) => {
                 let banks = [self.ledger.bank_of(from).await?, self.ledger.bank_of(to).await?];
-                let network = self.ledger.client().network().id();
+                let network = self.ledger.client().network();
                 let sealed = || {
                     self.ledger.consult(|directory| {
-                        seal(network, self.tags.sender, bare.clone(), reason.clone(), text, directory, banks)
-                            .map_err(|error| error.to_string())
+                        let (bare, reason) = (bare.clone(), reason.clone());
+                        let sealed = if network.version() >= Sealer::FROM_VERSION {
+                            self.ledger.sealer.seal(bare, reason, text, directory, banks)
+                        } else {
+                            seal(network.id(), self.tags.sender, bare, reason, text, directory, banks)
+                        };
+                        sealed.map_err(|error| error.to_string())
                     })
                 };
                 match sealed().await {

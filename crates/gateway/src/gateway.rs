@@ -113,7 +113,9 @@ impl Gateway {
         let (callers, sender) = (Callers::read(&config.callers)?, Sender::Client(id));
         let network = client.network().id();
         let store = Store::open(&config.store, network, id).await?;
-        let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone())));
+        let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone(), sender)));
+        let sealing = ledger.clone();
+        tasks.spawn(async move { sealing.sealer.erase_old_keys().await });
         let signer = Signer::new(network, sender, key);
         let outbox = Outbox::start(store.clone(), client, signer, metrics.clone(), tasks).await?;
         let stream = Arc::new(Stream::new(store.clone(), ledger.clone()));

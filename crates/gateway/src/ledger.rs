@@ -5,10 +5,10 @@ use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_client::{Client, Code, VerifiedReceipt};
+use epochal_client::{Client, Code, Sealer, VerifiedReceipt};
 use epochal_protocol::{
     AccountId, ClientId, Currency, CurrencyStatus, Entry, MemberDirectory, MemberId, MemberListing,
-    PaymentId, Position, RequestId, Transfer, is_bic, state_tree,
+    PaymentId, Position, RequestId, Sender, Transfer, is_bic, state_tree,
 };
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, watch};
@@ -48,6 +48,7 @@ pub(crate) async fn receipt_unless_missing(
 pub struct Ledger {
     client: Client,
     pub(crate) calendar: Calendar,
+    pub(crate) sealer: Sealer,
     accounts: Facts<AccountId, (ClientId, Currency)>,
     members: Facts<ClientId, MemberId>,
     currencies: Facts<Currency, CurrencyStatus>,
@@ -104,8 +105,9 @@ pub(crate) fn too_few_answers() -> Error {
 }
 
 impl Ledger {
-    pub(crate) fn new(client: Client) -> Self {
+    pub(crate) fn new(client: Client, sender: Sender) -> Self {
         Self {
+            sealer: Sealer::new(client.network().id(), sender),
             calendar: Calendar::new(client.clone(), TIMEOUT),
             client,
             accounts: Facts(RwLock::default()),

@@ -8,7 +8,7 @@ use epochal_iso20022::samples::*;
 use serde_json::{Value, json};
 
 use super::harness::{Api, Banks, column, payment, text, with};
-use super::iso20022::{A, B, MESSAGES, all, inbox, one, report, send, two_banks};
+use super::iso20022::{A, B, MESSAGES, all, inbox, one, post, report, send, statuses, two_banks};
 use super::postgres::Postgres;
 use crate::command::{self, succeeds, until};
 
@@ -169,4 +169,19 @@ fn the_parts_of_an_inbox_have_each_message_once_and_keep_a_payments_together() {
     for wrong in ["0/2", "3/2", "1/65", "1"] {
         a.get(400, &format!("{MESSAGES}?part={wrong}"));
     }
+}
+
+#[test]
+fn a_payment_is_sealed_in_a_series_only_under_version_4_and_the_command_opens_either() {
+    let [(old, old_text), (new, new_text)] = ["--protocol-version 3", ""].map(|options| {
+        let banks = Banks::start_with(options);
+        let gateway = banks.gateway(0);
+        assert_eq!(statuses(&post(&gateway.api(), "account=2&wait=60", &one(1, "5.00"))), "ACSP");
+        let id = gateway.api().events().pop().unwrap()["id"].take();
+        let receipt = gateway.api().get(200, &format!("/v1/accounts/2/receipts/{}", text(&id)));
+        let receipt = receipt["receipt"].as_str().unwrap().len() * 3 / 4;
+        (receipt, succeeds(banks.path(), &format!("details {} --key localnet/encryption-1.key", text(&id))))
+    });
+    assert!(new + 700 < old, "{new} bytes against {old}");
+    assert_eq!((all(&new_text, "UETR"), &new_text), (vec![&*uetr(1)], &old_text));
 }
