@@ -12,14 +12,22 @@ use crate::command::{succeeds, until};
 
 /// A gateway of bank 0 that reaches only the first nodes, each through a proxy.
 pub fn gateway_behind<const N: usize>(banks: &Banks, store: &str) -> (Gateway, [StaleNode; N]) {
+    gateway_of_bank_behind(banks, 0, store)
+}
+
+pub fn gateway_of_bank_behind<const N: usize>(
+    banks: &Banks,
+    bank: usize,
+    store: &str,
+) -> (Gateway, [StaleNode; N]) {
     let mut profile: toml::Table =
-        fs::read_to_string(banks.path().join("bank-0.toml")).unwrap().parse().unwrap();
+        fs::read_to_string(banks.path().join(format!("bank-{bank}.toml"))).unwrap().parse().unwrap();
     let nodes =
         std::array::from_fn(|nth| StaleNode::before(profile["endpoints"][nth].as_str().unwrap().into()));
     profile["endpoints"] = Vec::from_iter(nodes.iter().map(|node: &StaleNode| &*node.url)).into();
     profile.insert("follow_committee".into(), false.into());
     banks.write("site.toml", &profile.to_string());
-    let settings = format!("{store}\n{}", banks.caller("bank", "clients = [0]"));
+    let settings = format!("{store}\n{}", banks.caller("bank", &format!("clients = [{bank}]")));
     (Gateway::new(banks.path(), "site.toml --trust-file site.trust", &settings), nodes)
 }
 

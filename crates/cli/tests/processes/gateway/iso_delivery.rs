@@ -7,8 +7,11 @@ use std::time::{Duration, Instant};
 use epochal_iso20022::samples::*;
 use serde_json::{Value, json};
 
+use super::freshness::gateway_of_bank_behind;
 use super::harness::{Api, Banks, Gateway, column, payment, text, with};
-use super::iso20022::{A, B, MESSAGES, all, inbox, one, post, send, set_bic, statuses, two_banks};
+use super::iso_sepa::third_bank;
+use super::iso20022::{A, B, MESSAGES, STRANGER, all, inbox, one, post, send, set_bic, statuses, two_banks};
+use super::postgres::Postgres;
 use crate::command::{own_address, succeeds};
 
 #[test]
@@ -140,4 +143,21 @@ fn an_empty_read_of_the_inbox_ends_while_an_endpoint_is_silent_and_transfers_kee
     });
     let (status, page) = answer.unwrap();
     assert_eq!((status, &page.parse::<Value>().unwrap()["messages"]), (200, &json!([])), "{page}");
+}
+
+#[test]
+fn a_site_that_lags_accepts_no_strangers_cent_for_a_payment_that_the_other_site_has_delivered() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let (payer, stranger) = (banks.gateway(0), third_bank(&banks));
+    let current = banks.gateway_with(1, &postgres.setting());
+    let store = format!("decryption_keys = ['localnet/encryption-1.key']\n{}", postgres.setting());
+    let (lagging, [node]) = gateway_of_bank_behind(&banks, 1, &store);
+
+    post(&stranger.api(), "account=11&wait=60", &one(1, "0.01").replace(A, STRANGER));
+    assert_eq!(inbox(&lagging.api()).len(), 1);
+    node.fall_behind();
+    post(&payer.api(), "account=2&wait=60", &one(1, "5.00"));
+    assert_eq!(inbox(&current.api()).len(), 2);
+    assert!(send(&lagging.api(), &pacs002(&[uetr(1)], None)).starts_with("PDNG"));
+    assert_eq!(banks.balance(10), 1_000_000);
 }

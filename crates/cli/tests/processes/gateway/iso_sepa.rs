@@ -72,7 +72,7 @@ fn a_payment_with_no_uetr_goes_by_its_id_through_its_whole_life_and_is_paid_once
 }
 
 /// The gateway of the bank `STRANGER`, which has 5.00 in account 11.
-fn third_bank(banks: &Banks) -> Gateway {
+pub fn third_bank(banks: &Banks) -> Gateway {
     let run = |line: &str| succeeds(banks.path(), line);
     set_bic(banks, 2, STRANGER);
     run(&format!(
