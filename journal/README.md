@@ -70,6 +70,9 @@ a transfer's. The files and types that they name may have moved.
 | 1301 | [Lanes win only where long links are narrow](1301-lanes-against-one-leader.md) | Deleted: see 2720 |
 | 2720 | [Lanes are deleted](2720-lanes-are-deleted.md) | |
 | 2721 | [A migrated key that stayed whole](2721-a-migrated-key-that-stayed-whole.md) | |
+| 2722 | [The walls behind a leader that stays](2722-the-walls-behind-the-leader.md) | Simulated |
+| 2723 | [Why a cold network is slow](2723-why-a-cold-network-is-slow.md) | Simulated |
+| 2724 | [A real close, traced](2724-a-real-close-traced.md) | Measured |
 
 ## Handover, keys and membership
 

@@ -72,6 +72,7 @@ mod slow_network;
 mod split_views;
 mod staying;
 mod stolen_homes;
+mod surges;
 mod syncing_witness;
 mod vast;
 mod vouching;

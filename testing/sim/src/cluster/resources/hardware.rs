@@ -20,6 +20,8 @@ pub struct Hardware {
     pub round_trips: RoundTrips,
     /// What each host can send to each other site, in Mbit/s. With `None`, all that its own link carries.
     pub long_haul_mbit: Option<u32>,
+    /// What a new connection between sites may send in its first round trip, if there is a slow start.
+    pub first_window_kib: Option<u32>,
     /// Whether each node's configuration names its site, if the sites are apart.
     pub declares_sites: bool,
     /// The processor time that work takes.
@@ -66,6 +68,7 @@ impl Default for Hardware {
             threads: None,
             round_trips: RoundTrips::even(1, Duration::ZERO),
             long_haul_mbit: None,
+            first_window_kib: None,
             declares_sites: true,
             costs: Costs::SMALL_STATE,
         }

@@ -90,6 +90,9 @@ pub struct Load {
     /// What the local network adds to every round trip
     #[arg(long, default_value_t = 200)]
     local_round_trip_us: u64,
+    /// The round trip between each node and its cosigner
+    #[arg(long, default_value_t = 200)]
+    cosigner_round_trip_us: u64,
 
     /// Hosts, over which the validators are dealt in turn [default: one for each]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
@@ -115,6 +118,9 @@ pub struct Load {
     /// What each host can send to each other site [default: no limit of its own]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     long_haul_mbit: Option<u32>,
+    /// Gives connections between sites TCP's slow start, from this window. Linux begins with 14 [default: none]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    first_window_kib: Option<u32>,
     /// What each host's disk reads and writes, in MB/s
     #[arg(long, value_delimiter = ',', default_value = "1000", value_parser = clap::value_parser!(u32).range(1..))]
     disk_mb: Vec<u32>,
@@ -159,6 +165,7 @@ impl Load {
             tuning: self.tune.clone().unwrap_or_default(),
             store: Options { cache_bytes: self.cache_mib << 20, ..Options::default() },
             link_faults: LinkFaults::delay_only(Duration::from_micros(self.local_round_trip_us / 2)),
+            cosigner_delay: Duration::from_micros(self.cosigner_round_trip_us / 2),
             load: None,
             audit: 0,
             hardware: Some(self.hardware()),
@@ -194,6 +201,7 @@ impl Load {
             threads: self.threads.map(usize::from),
             round_trips: self.round_trips.clone().unwrap_or_else(even),
             long_haul_mbit: self.long_haul_mbit,
+            first_window_kib: self.first_window_kib,
             declares_sites: !self.undeclared_sites,
             costs: Costs { message: self.message_us.map_or(costs.message, Duration::from_micros), ..costs },
         }
