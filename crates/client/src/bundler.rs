@@ -74,7 +74,7 @@ pub enum BundleError {
 }
 
 /// A transfer's bundle and its index there, or why it has none.
-type Placement = SetOnce<Result<(Arc<Submitted>, u32), String>>;
+type Placement = SetOnce<Result<(Arc<SentBundle>, u32), String>>;
 
 struct Added<T> {
     name: T,
@@ -87,7 +87,7 @@ struct Added<T> {
 struct Promise(Arc<Placement>);
 
 /// A bundle that has been stored.
-struct Submitted {
+struct SentBundle {
     client: Client,
     request: Request,
     /// The result of the bundler's first submission.
@@ -157,7 +157,7 @@ impl Bundled {
     }
 }
 
-impl Submitted {
+impl SentBundle {
     /// Its sequence must get an entry even if every caller has gone, so only a receipt ends this.
     async fn send(&self) {
         let mut pause = FIRST_PAUSE;
@@ -230,7 +230,7 @@ impl<S> Sealer<S> {
         names: Vec<T>,
         transfers: Vec<Transfer>,
         until: Option<Time>,
-    ) -> Result<Arc<Submitted>, String>
+    ) -> Result<Arc<SentBundle>, String>
     where
         S: FnMut(Bundle<T>) -> F,
         F: Future<Output = Result<(), StoreError>>,
@@ -241,7 +241,7 @@ impl<S> Sealer<S> {
         let stored = (self.store)(Bundle { request: request.clone(), names }).await;
         stored.map_err(|error| format!("the store failed: {error}"))?;
 
-        let submitted = Arc::new(Submitted { client: self.client.clone(), request, result: SetOnce::new() });
+        let submitted = Arc::new(SentBundle { client: self.client.clone(), request, result: SetOnce::new() });
         let own = submitted.clone();
         tokio::spawn(async move {
             own.send().await;

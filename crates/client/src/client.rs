@@ -8,7 +8,7 @@ use epochal_api::problem::Code;
 use epochal_api::{GetLogRequest, GetReceiptRequest, GetStatusRequest, StatusResponse};
 use epochal_protocol::{
     AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, LedgerHead, LogPage, Position, ProvedEntries,
-    Receipt, Request, RequestId, codec, state_tree,
+    Receipt, RequestId, codec, state_tree,
 };
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use crate::transport::access::Options;
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
-use crate::transport::pipeline::{Pipeline, Route};
+use crate::transport::pipeline::Pipeline;
 use crate::transport::pool::Pool;
 use crate::transport::reads::Read;
 use crate::transport::submissions::Submission;
@@ -37,7 +37,7 @@ use crate::{Error, Network, Stage, VerifiedBalance, VerifiedReceipt, limits};
 ///
 /// It connects on first use and prefers its first endpoint. It uses the others while that one fails, or grants less
 /// credit than the load needs. It is cheap to clone, and clones share their connections, their queue, and the highest
-/// position seen.
+/// position seen. Any number of signers may use one client, which costs both ends far less than a client for each.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 
@@ -202,25 +202,16 @@ impl Client {
         Ok(head)
     }
 
-    /// The same for a pipeline's answer. The caller waits for the disk, so that the stream need not.
-    async fn kept<T, F: Future<Output = Result<T, Error>>>(
-        &self,
-        deadline: Duration,
-        call: impl FnOnce() -> F,
-    ) -> Result<T, Error> {
-        let began = Instant::now();
-        // A future that came as an argument would be held twice, by each of the millions of calls in an overload.
-        let answer = call().await?;
-        if let Some(disk) = self.0.verifier.disk.get() {
-            Box::pin(timeout(
-                deadline.saturating_sub(began.elapsed()),
-                disk.raise(self.verified(), self.network()),
-            ))
-            .await
-            .unwrap_or_else(|_| Err(std::io::Error::other("its position was not saved in time")))
-            .map_err(|error| unusable_disk(Stage::Pending, &error))?;
-        }
-        Ok(answer)
+    /// The same for a pipeline's answers. The caller waits for the disk, so that the stream need not.
+    pub(crate) async fn keep_verified(&self, began: Instant, deadline: Duration) -> Result<(), Error> {
+        let Some(disk) = self.0.verifier.disk.get() else { return Ok(()) };
+        Box::pin(timeout(
+            deadline.saturating_sub(began.elapsed()),
+            disk.raise(self.verified(), self.network()),
+        ))
+        .await
+        .unwrap_or_else(|_| Err(std::io::Error::other("its position was not saved in time")))
+        .map_err(|error| unusable_disk(Stage::Pending, &error))
     }
 
     /// Raises [`Self::seen`] for good, to a position that the caller knows the log to have reached.
@@ -250,65 +241,6 @@ impl Client {
     /// The same for reads of balances.
     pub fn read_gauges(&self) -> Gauges<String> {
         self.0.reads.gauges()
-    }
-
-    /// Sends the request, again and elsewhere if need be, until it holds a verified receipt. Sending a request that
-    /// already has its entry returns the receipt of that entry.
-    ///
-    /// Any number may run at once. They leave in the order in which they began, as fast as validators grant credit,
-    /// and none is overtaken by more than [`MAX_CALLS`](crate::policy::limits::MAX_CALLS). Calls with the same bytes
-    /// share one submission.
-    pub fn submit(
-        &self,
-        request: &Request,
-        deadline: Duration,
-    ) -> impl Future<Output = Result<VerifiedReceipt, Error>> {
-        self.submit_by(Route::Usual, request, deadline)
-    }
-
-    /// As [`Self::submit`], but starting with another validator than the usual one. If the request is in flight
-    /// already, at most one such copy is sent.
-    pub fn resend_elsewhere(
-        &self,
-        request: &Request,
-        deadline: Duration,
-    ) -> impl Future<Output = Result<VerifiedReceipt, Error>> {
-        self.submit_by(Route::Elsewhere, request, deadline)
-    }
-
-    async fn submit_by(
-        &self,
-        route: Route,
-        request: &Request,
-        deadline: Duration,
-    ) -> Result<VerifiedReceipt, Error> {
-        let began = Instant::now();
-        self.admit(deadline).await?;
-        self.0.verifier.poll_if_due();
-        let deadline = deadline.saturating_sub(began.elapsed());
-        let call = move || {
-            self.0.submissions.call(
-                Submission { request: request.clone(), seen: self.seen() },
-                route,
-                deadline,
-            )
-        };
-        let saved = self.kept(deadline, call).await;
-        // The call may have joined an earlier one, so its receipt says under which checkpoint it was verified.
-        let verified_at = saved.as_ref().map_or(Epoch(u64::MAX), VerifiedReceipt::verified_at);
-        let saved = self.release(verified_at, saved).map_err(Error::of_submission)?;
-        match saved.entry.request() {
-            Some((logged, _)) if logged == request => Ok(saved),
-            // Nodes answer for a used sequence before they check anything. The request that was meant may have settled.
-            _ if !request.is_signed(self.network().id()) => {
-                let message = "the request is damaged, or was signed for another network".into();
-                Err(Error::Declined { code: Code::BadSignature, message, validators: 0 }.of_submission())
-            }
-            Some((logged, _)) if logged.calls_off(request, saved.entry.time) => {
-                Err(Error::CalledOff(Box::new(saved)))
-            }
-            _ => Err(Error::SequenceTaken(Box::new(saved))),
-        }
     }
 
     /// The entry of whatever request used that sequence, which may be a fence above it. Nothing if several validators know of
@@ -391,7 +323,9 @@ impl Client {
         }
         let call = |deadline| async move {
             let read = Read { account, seen: self.min_position()?.max(at_least) };
-            self.kept(deadline, || self.0.reads.call(read, Route::Usual, deadline)).await
+            let began = Instant::now();
+            let answer = self.0.reads.call(read, deadline).await?;
+            self.keep_verified(began, deadline).await.map(|()| answer)
         };
         self.fenced(deadline, call).await
     }
@@ -489,6 +423,10 @@ impl Client {
 
     pub(crate) fn verifier(&self) -> &Verifier {
         &self.0.verifier
+    }
+
+    pub(crate) fn submissions(&self) -> &Arc<Pipeline<Submission>> {
+        &self.0.submissions
     }
 
     pub(crate) fn pool(&self) -> &Pool {

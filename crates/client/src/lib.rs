@@ -20,7 +20,7 @@
 //!
 //! | Module | Owns |
 //! |---|---|
-//! | `client`, `signer`, `follower` | the calls that a program makes |
+//! | `client`, `submitted`, `signer`, `follower` | the calls that a program makes |
 //! | `opening` | profiles, and clients that keep their trust and position on disk |
 //! | `books`, `period`, `feed`, `outbox` | currencies, proved statements, a client's feed, and idempotency keys |
 //! | `directory`, `sealing`, `sealer` | the members' listings, and payments' sealed details |
@@ -99,6 +99,8 @@ mod signing_key;
 #[cfg(feature = "transport")]
 mod statement_page;
 #[cfg(feature = "transport")]
+mod submitted;
+#[cfg(feature = "transport")]
 mod transport;
 #[cfg(feature = "transport")]
 mod trust;
@@ -128,6 +130,7 @@ pub use {
     signer::{ExpandedKey, Signer, randomised_body},
     signing_key::{ExternalKey, SignError, SigningKey},
     statement_page::Lines,
+    submitted::Submitted,
     transport::access::Options,
     trust::file as trust_file,
     trust::network::{Network, now},

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// A client holds at most so many calls of one kind, and no call is overtaken by more. It is half of the ledger's
+/// A client has at most so many calls of one kind in flight, and no call is overtaken by more. It is half of the ledger's
 /// window of sequences, so one stuck request cannot get the ones behind it refused.
 pub const MAX_CALLS: u64 = epochal_protocol::limits::SEQUENCE_WINDOW / 2;
 /// The credit that is assumed until a validator has stated any, so that a first call waits for no round trip.

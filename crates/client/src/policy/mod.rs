@@ -24,6 +24,7 @@
 //! | When is a refused call sent again? | exponential back-off with jitter | |
 
 mod balancer;
+mod by_tag;
 mod call;
 mod health;
 mod lane;
@@ -31,6 +32,8 @@ pub mod limits;
 mod machine;
 mod progress;
 
+#[cfg(feature = "transport")]
+pub(crate) use by_tag::ByTag;
 pub use call::{Refusal, Tag};
 pub use health::{Fault, Health, Validator};
 pub use machine::{Action, Gauges, Kind, LaneGauges, Policy};

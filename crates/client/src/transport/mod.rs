@@ -1,6 +1,7 @@
 //! The shell round the policy: connections, streams and timers. It decides nothing.
 //!
 //! - A [`pipeline`] holds a client's calls of one [`method`], either [`submissions`] or [`reads`], and runs their policy.
+//!   It leaves their outcomes for their [`callers`].
 //! - A [`stream`] carries one of its lanes. [`unary`] runs the same policy for a call that has no stream.
 //! - The [`pool`] holds a client's [`connection`] to each [`endpoint`], on which [`auth`] shows the token that
 //!   [`access`] makes for it.
@@ -9,6 +10,7 @@
 pub mod access;
 pub mod attempt;
 pub mod auth;
+pub mod callers;
 pub mod clock;
 pub mod connection;
 pub mod diagnosis;

@@ -1,19 +1,23 @@
 //! A client's calls of one kind, from when they begin until they end.
 //!
 //! There is no task in the way of a call. Whoever has an input for the policy, be it a caller, a stream or the timer,
-//! takes the lock and carries out the actions that follow.
+//! takes the lock and carries out the actions that follow. Calls that begin together share one turn at that lock, one
+//! deadline and one inbox, so a single call is only the smallest case.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::future::poll_fn;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use epochal_protocol::Time;
+use epochal_protocol::{Position, Time};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::sync::Notify;
 use tokio::task::JoinHandle;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use super::attempt::AttemptError;
+use super::callers::{Caller, Callers, Inbox, Outcomes};
 use super::clock;
 use super::diagnosis::{Delay, Diagnosis, Failure};
 use super::endpoint::Endpoint;
@@ -22,9 +26,11 @@ use super::pool::Pool;
 use super::rejections::Rejections;
 use super::stream::{LaneStream, Report};
 use crate::Error;
-use crate::policy::limits::MAX_CALLS;
-use crate::policy::{Action, Gauges, Policy, Tag, Validator};
+use crate::policy::{Action, ByTag, Gauges, Health, Policy, Tag, Validator};
 use crate::trust::verifier::Verifier;
+
+/// A table of this size is not worth shrinking once a backlog has cleared.
+const SMALL_TABLE: usize = 1024;
 
 /// Where a call goes first.
 #[derive(Clone, Copy, PartialEq)]
@@ -37,16 +43,14 @@ pub enum Route {
 pub struct Pipeline<M: Method> {
     verifier: Arc<Verifier>,
     pool: Arc<Pool>,
-    /// The bound on the queue. Callers wait for a place in the order in which they came.
-    places: Semaphore,
     state: Mutex<State<M>>,
 }
 
 struct State<M: Method> {
-    policy: Policy<Arc<Endpoint>>,
+    policy: Policy<Arc<Target>>,
     has_endpoints: bool,
-    calls: BTreeMap<Tag, Call<M>>,
-    by_key: HashMap<Key, Tag>,
+    calls: ByTag<Call<M>>,
+    by_key: HashMap<Key, Tag, foldhash::fast::RandomState>,
     lanes: Vec<Lane<M>>,
     lanes_opened: u64,
     /// The latest reason that any validator gave, and the latest stream to fail. They explain calls that have queued here.
@@ -56,12 +60,23 @@ struct State<M: Method> {
     timer: Option<Timer>,
 }
 
-type Outcome<M> = Arc<SetOnce<Result<<M as Method>::Answer, Error>>>;
+/// This pipeline's own handle on an endpoint. The policy clones one for each call, and all the threads of a process would
+/// contend for the count of the shared one.
+struct Target(Arc<Endpoint>);
+
+impl Validator for Arc<Target> {
+    fn health(&self) -> &Health {
+        self.0.health()
+    }
+
+    fn is_listed(&self) -> bool {
+        self.0.is_listed()
+    }
+}
 
 struct Call<M: Method> {
     call: M,
-    outcome: Outcome<M>,
-    callers: usize,
+    callers: Callers<M::Answer>,
     was_sent: bool,
     /// Whether it has had to wait in the queue, at first or to be sent again.
     was_held_back: bool,
@@ -71,7 +86,7 @@ struct Call<M: Method> {
 struct Lane<M> {
     /// Tells its reports from the last ones of an earlier stream to the same validator.
     id: u64,
-    endpoint: Arc<Endpoint>,
+    target: Arc<Target>,
     stream: LaneStream<M>,
     /// What the validator last said of all the calls on this stream, whether it holds them or has yet to read them.
     delay: Delay,
@@ -84,24 +99,65 @@ struct Timer {
     task: JoinHandle<()>,
 }
 
-/// One caller's interest in a call. The call is cancelled when the last is dropped.
-struct Interest<'a, M: Method> {
-    pipeline: &'a Arc<Pipeline<M>>,
-    tag: Tag,
-    outcome: Outcome<M>,
+/// Calls that began together. Dropping it cancels those that no other caller wants.
+pub struct Calls<M: Method> {
+    pipeline: Arc<Pipeline<M>>,
+    inbox: Arc<Inbox<M::Answer>>,
+    /// The tag of each, until its outcome has been taken.
+    tags: Vec<Option<Tag>>,
+    open: usize,
+    began: Time,
+    expiry: Instant,
 }
 
-impl<M: Method> Drop for Interest<'_, M> {
-    fn drop(&mut self) {
-        if self.outcome.initialized() {
-            return;
-        }
-        let mut state = self.pipeline.state.lock();
-        if let Some(call) = state.calls.get_mut(&self.tag) {
-            call.callers -= 1;
-            if call.callers == 0 {
-                state.remove(self.tag);
+impl<M: Method> Calls<M> {
+    /// Waits for some outcomes, and takes all that are ready. It is cancel safe.
+    pub async fn next(&mut self) -> Option<Outcomes<M::Answer>> {
+        while self.open > 0 {
+            let ready = timeout_at(self.expiry, poll_fn(|context| self.inbox.poll_take(context))).await;
+            let Ok(mut outcomes) = ready else {
+                self.expire();
+                continue;
+            };
+            outcomes.retain(|(index, _)| self.tags[*index].take().is_some());
+            self.open -= outcomes.len();
+            if !outcomes.is_empty() {
+                return Some(outcomes);
             }
+        }
+        None
+    }
+
+    /// Gives up the call at this index, which then has no outcome.
+    pub fn cancel(&mut self, index: usize) {
+        if let Some(tag) = self.tags.get_mut(index).and_then(Option::take) {
+            self.open -= 1;
+            self.pipeline.state.lock().leave(tag, &Caller { inbox: self.inbox.clone(), index });
+        }
+    }
+
+    fn open_calls(&self) -> impl Iterator<Item = (Tag, Caller<M::Answer>)> {
+        let open = self.tags.iter().enumerate().filter_map(|(index, tag)| Some(((*tag)?, index)));
+        open.map(|(tag, index)| (tag, Caller { inbox: self.inbox.clone(), index }))
+    }
+
+    /// Afterwards the inbox has an outcome for every open call.
+    fn expire(&self) {
+        let mut state = self.pipeline.state.lock();
+        for (tag, caller) in self.open_calls() {
+            if let Some(error) = state.why_expired(tag, self.began) {
+                state.leave(tag, &caller);
+                caller.tell(Err(error));
+            }
+        }
+    }
+}
+
+impl<M: Method> Drop for Calls<M> {
+    fn drop(&mut self) {
+        if self.open > 0 {
+            let mut state = self.pipeline.state.lock();
+            self.open_calls().for_each(|(tag, caller)| state.leave(tag, &caller));
         }
     }
 }
@@ -111,8 +167,8 @@ impl<M: Method> Pipeline<M> {
         let state = State {
             policy: Policy::new(M::KIND, verifier.network.progress(), clock::seed()),
             has_endpoints: false,
-            calls: BTreeMap::new(),
-            by_key: HashMap::new(),
+            calls: ByTag::default(),
+            by_key: HashMap::default(),
             lanes: Vec::new(),
             lanes_opened: 0,
             refusal: Delay::default(),
@@ -120,107 +176,71 @@ impl<M: Method> Pipeline<M> {
             rejections: Rejections::default(),
             timer: None,
         };
-        Arc::new(Self {
-            verifier,
-            pool,
-            places: Semaphore::new(MAX_CALLS as usize),
-            state: Mutex::new(state),
-        })
+        Arc::new(Self { verifier, pool, state: Mutex::new(state) })
     }
 
     /// Takes over the pool's endpoints. It may be called outside a runtime, so what that allows waits for the timer.
     pub fn follow_pool(&self) {
         let (mut state, endpoints) = (self.state.lock(), self.pool.endpoints());
         state.has_endpoints = !endpoints.is_empty();
-        state.policy.set_validators(endpoints);
+        state.policy.set_validators(endpoints.into_iter().map(Target).map(Arc::new).collect());
     }
 
     /// The policy's gauges, with each validator named by its endpoint.
     pub fn gauges(&self) -> Gauges<String> {
-        self.state.lock().policy.gauges(clock::now(), |endpoint| endpoint.url.clone())
+        self.state.lock().policy.gauges(clock::now(), |target| target.0.url.clone())
     }
 
     /// Makes a call, and waits for its verified answer.
-    pub async fn call(
+    pub async fn call(self: &Arc<Self>, call: M, deadline: Duration) -> Result<M::Answer, Error> {
+        let outcomes = self.begin([Some(call)], Route::Usual, deadline)?.next().await;
+        outcomes.into_iter().flatten().next().expect("a call has an outcome").1
+    }
+
+    /// Queues all these calls before any is sent. Each that is already under way is shared. `None` only takes up an index.
+    pub fn begin(
         self: &Arc<Self>,
-        call: M,
+        calls: impl IntoIterator<Item = Option<M>>,
         route: Route,
         deadline: Duration,
-    ) -> Result<M::Answer, Error> {
-        let began = clock::now();
-        let expiry = clock::expiry(began, deadline);
-        let mut place = self.places.try_acquire().ok();
-        let was_held_back = place.is_none();
-        let joined = if was_held_back { self.join(&mut self.state.lock(), &call) } else { None };
-        let interest = match joined {
-            Some(interest) => interest,
-            None => {
-                if place.is_none() {
-                    let acquired = Box::pin(timeout_at(expiry, self.places.acquire())).await;
-                    place = acquired.map_err(|_| self.state.lock().expire_unqueued(began))?.ok();
-                }
-                self.begin(call, route, was_held_back)?
-            }
-        };
-        let outcome = match timeout_at(expiry, interest.outcome.wait()).await {
-            Ok(outcome) => outcome.clone(),
-            Err(_) => self.state.lock().expire(interest.tag, began, &interest.outcome),
-        };
-        drop((interest, place));
-        outcome
-    }
-
-    /// Shares the same call, if it is already under way.
-    fn join<'a>(self: &'a Arc<Self>, state: &mut State<M>, call: &M) -> Option<Interest<'a, M>> {
-        let tag = *state.by_key.get(&call.key()?)?;
-        let known = state.calls.get_mut(&tag).expect("a key leads to a call");
-        known.callers += 1;
-        Some(Interest { pipeline: self, tag, outcome: known.outcome.clone() })
-    }
-
-    fn begin(self: &Arc<Self>, call: M, route: Route, was_held_back: bool) -> Result<Interest<'_, M>, Error> {
+    ) -> Result<Calls<M>, Error> {
+        let inbox = Arc::<Inbox<_>>::default();
         let (mut state, now) = (self.state.lock(), clock::now());
         if !state.has_endpoints {
             return Err(Error::Usage("no endpoints were given".into()));
         }
-        let interest = self.join(&mut state, &call).unwrap_or_else(|| {
-            let (tag, outcome) = (state.policy.push(now, call.cost()), Outcome::<M>::default());
-            state.by_key.extend(call.key().map(|key| (key, tag)));
-            let diagnosis = Diagnosis::default();
-            let call = Call {
-                call,
-                outcome: outcome.clone(),
-                callers: 1,
-                was_sent: false,
-                was_held_back,
-                diagnosis,
-            };
-            state.calls.insert(tag, call);
-            Interest { pipeline: self, tag, outcome }
-        });
-        if route == Route::Elsewhere {
-            state.policy.divert(now, interest.tag);
-        }
+        let queue = |(index, call): (usize, Option<M>)| {
+            let tag = state.queue(now, call?, Caller { inbox: inbox.clone(), index });
+            if route == Route::Elsewhere {
+                state.policy.divert(now, tag);
+            }
+            Some(tag)
+        };
+        let tags = Vec::from_iter(calls.into_iter().enumerate().map(queue));
         self.drive(&mut state, now);
-        if let Some(call) = state.calls.get_mut(&interest.tag) {
-            call.was_held_back |= !call.was_sent;
+        for &tag in tags.iter().flatten() {
+            if let Some(call) = state.calls.get_mut(tag) {
+                call.was_held_back |= !call.was_sent;
+            }
         }
-        Ok(interest)
+        let (open, expiry) = (tags.iter().flatten().count(), clock::expiry(now, deadline));
+        Ok(Calls { pipeline: self.clone(), inbox, tags, open, began: now, expiry })
     }
 
     /// Carries out all that the policy wants done, and sets the timer.
     fn drive(self: &Arc<Self>, state: &mut State<M>, now: Time) {
         while let Some(action) = state.policy.poll(now) {
             match action {
-                Action::Send(endpoint, tag) => self.send(state, now, endpoint, tag),
-                Action::Close(endpoint) => state.lanes.retain(|lane| !lane.endpoint.is(&endpoint)),
-                Action::CheckHealth(endpoint) => self.pool.check_health(endpoint),
+                Action::Send(target, tag) => self.send(state, now, target, tag),
+                Action::Close(target) => state.lanes.retain(|lane| !lane.target.is(&target)),
+                Action::CheckHealth(target) => self.pool.check_health(target.0.clone()),
                 Action::GiveUp(tag, validators) => {
-                    let error = state.calls[&tag].diagnosis.declined(validators);
+                    let error = state.calls[tag].diagnosis.declined(validators);
                     state.finish(tag, Err(error));
                 }
             }
         }
+        state.lanes.iter_mut().for_each(|lane| lane.stream.flush());
         let Some(due) = state.policy.deadline() else { return };
         match &mut state.timer {
             // The task ends early only if its runtime has been shut down.
@@ -251,13 +271,13 @@ impl<M: Method> Pipeline<M> {
         }
     }
 
-    fn send(self: &Arc<Self>, state: &mut State<M>, now: Time, endpoint: Arc<Endpoint>, tag: Tag) {
-        if !state.lanes.iter().any(|lane| lane.endpoint.is(&endpoint)) {
-            let connection = self.pool.connection(&endpoint);
+    fn send(self: &Arc<Self>, state: &mut State<M>, now: Time, target: Arc<Target>, tag: Tag) {
+        if !state.lanes.iter().any(|lane| lane.target.is(&target)) {
+            let connection = self.pool.connection(&target.0);
             // Only the caller's own mistake ends the call. A member's is reported by the stream, as any breakage is.
             if let Err(AttemptError::Final(error)) = connection.api() {
                 state.finish(tag, Err(error));
-                return state.policy.on_failure(now, &endpoint, None);
+                return state.policy.on_failure(now, &target, None);
             }
             state.lanes_opened += 1;
             let (pipeline, id) = (Arc::downgrade(self), state.lanes_opened);
@@ -267,10 +287,10 @@ impl<M: Method> Pipeline<M> {
                 }
             };
             let stream = LaneStream::open(connection, self.verifier.clone(), report);
-            state.lanes.push(Lane { id, endpoint: endpoint.clone(), stream, delay: Delay::default() });
+            state.lanes.push(Lane { id, target: target.clone(), stream, delay: Delay::default() });
         }
-        let lane = state.lanes.iter().find(|lane| lane.endpoint.is(&endpoint)).expect("it is open");
-        let call = state.calls.get_mut(&tag).expect("the policy sends only calls that have not ended");
+        let lane = state.lanes.iter_mut().find(|lane| lane.target.is(&target)).expect("it is open");
+        let call = state.calls.get_mut(tag).expect("the policy sends only calls that have not ended");
         call.was_held_back |= std::mem::replace(&mut call.was_sent, true);
         lane.stream.send(tag, call.call.clone());
     }
@@ -278,50 +298,71 @@ impl<M: Method> Pipeline<M> {
     fn on_report(self: &Arc<Self>, lane: u64, report: Report<M::Evidence>) {
         let state = &mut *self.state.lock();
         let Some(lane) = state.lanes.iter().find(|open| open.id == lane) else { return };
-        let endpoint = lane.endpoint.clone();
+        let target = lane.target.clone();
         let verified = match report {
-            Report::Arrived => return state.policy.on_message(&endpoint),
+            Report::Arrived => return state.policy.on_message(&target),
             Report::Verified(replies) => Ok(replies),
             Report::Failed(error) => Err(error),
         };
         let now = clock::now();
         if let Err(error) =
-            verified.and_then(|replies| state.on_replies(now, &endpoint, replies, &self.verifier))
+            verified.and_then(|replies| state.on_replies(now, &target, replies, &self.verifier))
         {
-            state.on_failure(now, endpoint, error);
+            state.on_failure(now, &target, error);
         }
         self.drive(state, now);
     }
 }
 
 impl<M: Method> State<M> {
+    fn queue(&mut self, now: Time, call: M, caller: Caller<M::Answer>) -> Tag {
+        let place = call.key().map(|key| self.by_key.entry(key));
+        if let Some(Entry::Occupied(known)) = place {
+            self.calls.get_mut(*known.get()).expect("a key leads to a call").callers.join(caller);
+            return *known.get();
+        }
+        let tag = self.policy.push(now, call.cost());
+        if let Some(place) = place {
+            place.insert_entry(tag);
+        }
+        let (callers, diagnosis) = (Callers::new(caller), Diagnosis::default());
+        self.calls.push(tag, Call { call, callers, was_sent: false, was_held_back: false, diagnosis });
+        tag
+    }
+
+    /// The call is cancelled when its last caller leaves.
+    fn leave(&mut self, tag: Tag, caller: &Caller<M::Answer>) {
+        if self.calls.get_mut(tag).is_some_and(|call| !call.callers.leave(caller)) {
+            self.remove(tag);
+        }
+    }
+
     /// It fails at the first answer that is false.
     fn on_replies(
         &mut self,
         now: Time,
-        endpoint: &Arc<Endpoint>,
+        target: &Arc<Target>,
         Replies { credit, replies }: Replies<M::Evidence>,
         verifier: &Verifier,
     ) -> Result<(), AttemptError> {
+        let (endpoint, mut noted) = (&target.0, Position(0));
         for (tag, reply) in replies {
-            match (reply, self.calls.get_mut(&tag)) {
+            match (reply, self.calls.get_mut(tag)) {
                 (Reply::Proved(evidence), Some(call)) => {
                     let (answer, head) = call.call.accept(evidence)?;
-                    if let Some(sends) = self.policy.on_answer(now, endpoint, tag, head) {
-                        verifier.has_verified(head);
+                    if let Some(sends) = self.policy.on_answer(now, target, tag, head) {
+                        if head > noted {
+                            verifier.has_verified(head);
+                            noted = head;
+                        }
                         self.finish(tag, Ok(M::with_retries(answer, sends - 1)));
                     }
                 }
-                (Reply::Proved(_), None) => _ = self.policy.on_answer(now, endpoint, tag, verifier.seen()),
+                (Reply::Proved(_), None) => _ = self.policy.on_answer(now, target, tag, verifier.seen()),
                 (Reply::Failed(error, position), call) => {
                     let error =
                         error.excused_if(call.as_ref().is_some_and(|call| position < call.call.seen()));
-                    self.policy.on_refusal(
-                        now,
-                        endpoint,
-                        tag,
-                        error.refusal().expect("others end the stream"),
-                    );
+                    self.policy.on_refusal(now, target, tag, error.refusal().expect("others end the stream"));
                     let failure = Arc::new(Failure { endpoint: endpoint.clone(), error });
                     if let Some(call) = call {
                         call.diagnosis.record(failure.clone());
@@ -333,34 +374,35 @@ impl<M: Method> State<M> {
         if let Some(problem) = credit.delay {
             let failure =
                 Arc::new(Failure { endpoint: endpoint.clone(), error: AttemptError::Refused(problem) });
-            if let Some(lane) = self.lanes.iter_mut().find(|lane| lane.endpoint.is(endpoint)) {
+            if let Some(lane) = self.lanes.iter_mut().find(|lane| lane.target.is(target)) {
                 lane.delay.record(now, failure.clone());
             }
             self.refusal.record(now, failure);
         }
         self.rejections.clear(endpoint);
-        self.policy.on_credit(now, endpoint, credit.units);
+        self.policy.on_credit(now, target, credit.units);
         Ok(())
     }
 
-    fn on_failure(&mut self, now: Time, endpoint: Arc<Endpoint>, error: AttemptError) {
-        self.lanes.retain(|lane| !lane.endpoint.is(&endpoint));
-        let in_flight = self.policy.in_flight_at(&endpoint);
-        self.policy.on_failure(now, &endpoint, error.fault());
+    fn on_failure(&mut self, now: Time, target: &Arc<Target>, error: AttemptError) {
+        self.lanes.retain(|lane| !lane.target.is(target));
+        let (endpoint, in_flight) = (target.0.clone(), self.policy.in_flight_at(target));
+        self.policy.on_failure(now, target, error.fault());
+        let all = Vec::from_iter(self.policy.validators().iter().map(|target| target.0.clone()));
         let fatal = match &error {
             AttemptError::Final(error) => Some(error.clone()),
-            _ => self.rejections.record(&endpoint, &error, self.policy.validators()),
+            _ => self.rejections.record(&endpoint, &error, &all),
         };
         if let Some(error) = fatal {
             // Trust has failed, or no endpoint lets this client in, so no call can be answered.
-            while let Some((&tag, _)) = self.calls.first_key_value() {
+            while let Some(tag) = self.calls.oldest() {
                 self.finish(tag, Err(error.clone()));
             }
             return;
         }
         let failure = Arc::new(Failure { endpoint, error });
         for tag in in_flight {
-            if let Some(call) = self.calls.get_mut(&tag) {
+            if let Some(call) = self.calls.get_mut(tag) {
                 call.diagnosis.record(failure.clone());
             }
         }
@@ -369,15 +411,18 @@ impl<M: Method> State<M> {
 
     fn finish(&mut self, tag: Tag, outcome: Result<M::Answer, Error>) {
         if let Some(call) = self.remove(tag) {
-            _ = call.outcome.set(outcome);
+            call.callers.tell(outcome);
         }
     }
 
     fn remove(&mut self, tag: Tag) -> Option<Call<M>> {
         self.policy.cancel(tag);
-        let call = self.calls.remove(&tag)?;
+        let call = self.calls.remove(tag)?;
         if let Some(key) = call.call.key() {
             self.by_key.remove(&key);
+            if self.by_key.capacity() > 16 * self.by_key.len() + SMALL_TABLE {
+                self.by_key.shrink_to(4 * self.by_key.len());
+            }
         }
         Some(call)
     }
@@ -386,23 +431,16 @@ impl<M: Method> State<M> {
     ///
     /// A call that went straight out, and still depends on that stream, is explained only by what was said of the stream.
     /// Otherwise the refusal of some other call would hide that this one was dropped.
-    fn expire(&self, tag: Tag, began: Time, outcome: &Outcome<M>) -> Result<M::Answer, Error> {
-        let Some(call) = self.calls.get(&tag) else {
-            return outcome.get().expect("only its outcome ends a call that has a caller").clone();
-        };
+    fn why_expired(&self, tag: Tag, began: Time) -> Option<Error> {
+        let call = self.calls.get(tag)?;
         let delay = match self.policy.awaited_from(tag) {
-            Some(endpoint) if !call.was_held_back => {
-                let lane = self.lanes.iter().find(|lane| lane.endpoint.is(endpoint));
+            Some(target) if !call.was_held_back => {
+                let lane = self.lanes.iter().find(|lane| lane.target.is(target));
                 lane.and_then(|lane| lane.delay.of_call(began))
             }
             _ => self.delay_of_queue(began),
         };
-        Err(call.diagnosis.expired(call.was_sent, self.policy.is_in_flight(tag), delay))
-    }
-
-    /// The error of a call that found no place in the queue before its deadline.
-    fn expire_unqueued(&self, began: Time) -> Error {
-        Diagnosis::default().expired(false, false, self.delay_of_queue(began))
+        Some(call.diagnosis.expired(call.was_sent, self.policy.is_in_flight(tag), delay))
     }
 
     /// A validator's reason says more than a dead one's silence.

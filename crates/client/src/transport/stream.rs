@@ -31,7 +31,8 @@ pub enum Report<E> {
 /// Dropping it closes the stream.
 pub struct LaneStream<M> {
     /// The lane's credit bounds it.
-    outbox: mpsc::UnboundedSender<(Tag, M)>,
+    outbox: mpsc::UnboundedSender<Vec<(Tag, M)>>,
+    unflushed: Vec<(Tag, M)>,
     task: JoinHandle<()>,
 }
 
@@ -46,12 +47,19 @@ impl<M: Method> LaneStream<M> {
             let ended = exchange::<M>(calls, &connection, &verifier, &report).await;
             report(Report::Failed(ended.err().unwrap_or(AttemptError::Broken("it ended the stream".into()))));
         });
-        Self { outbox, task }
+        Self { outbox, unflushed: Vec::new(), task }
     }
 
-    /// If the stream has just failed, the call is lost with it, and the report of that follows.
-    pub fn send(&self, tag: Tag, call: M) {
-        _ = self.outbox.send((tag, call));
+    /// The call goes with the next [flush](Self::flush).
+    pub fn send(&mut self, tag: Tag, call: M) {
+        self.unflushed.push((tag, call));
+    }
+
+    /// If the stream has just failed, the calls are lost with it, and the report of that follows.
+    pub fn flush(&mut self) {
+        if !self.unflushed.is_empty() {
+            _ = self.outbox.send(std::mem::take(&mut self.unflushed));
+        }
     }
 }
 
@@ -62,19 +70,22 @@ impl<M> Drop for LaneStream<M> {
 }
 
 async fn exchange<M: Method>(
-    mut calls: mpsc::UnboundedReceiver<(Tag, M)>,
+    mut calls: mpsc::UnboundedReceiver<Vec<(Tag, M)>>,
     connection: &Connection,
     verifier: &Verifier,
     report: &impl Fn(Report<M::Evidence>),
 ) -> Result<(), AttemptError> {
     let gathering = Arc::new(Gathering::default());
     let (mut pause, mut held) = (Pause::new(gathering.clone()), VecDeque::new());
+    let hold = |held: &mut VecDeque<_>, more: Vec<_>| {
+        if held.is_empty() { *held = more.into() } else { held.extend(more) }
+    };
     let messages = futures_util::stream::poll_fn(move |context| {
         while held.len() < GATHERED_CALLS
-            && let Poll::Ready(call) = calls.poll_recv(context)
+            && let Poll::Ready(more) = calls.poll_recv(context)
         {
-            let Some(call) = call else { return Poll::Ready(None) };
-            held.push_back(call);
+            let Some(more) = more else { return Poll::Ready(None) };
+            hold(&mut held, more);
         }
         match held.len() {
             0 => return Poll::Pending,
@@ -82,8 +93,12 @@ async fn exchange<M: Method>(
             _ => {}
         }
         let (mut message, mut bytes, mut count) = (M::Outgoing::default(), 0, 0);
-        let waiting = std::iter::from_fn(|| held.pop_front().or_else(|| calls.try_recv().ok()));
-        for (tag, call) in waiting.take(MAX_BATCH_CALLS) {
+        while held.len() < MAX_BATCH_CALLS
+            && let Ok(more) = calls.try_recv()
+        {
+            hold(&mut held, more);
+        }
+        for (tag, call) in std::iter::from_fn(|| held.pop_front()).take(MAX_BATCH_CALLS) {
             count += 1;
             bytes += call.append(tag, &mut message);
             if bytes >= limits::BATCH_BYTES {

@@ -56,7 +56,7 @@ async fn a_deep_backlog_clears_when_its_home_censors_it_and_yet_passes_on_its_re
 }
 
 #[tokio::test]
-async fn calls_beyond_the_bound_on_the_queue_wait_for_a_place_and_say_why_if_none_comes() {
+async fn calls_behind_the_longest_backlog_that_can_be_in_flight_wait_and_say_why_if_their_turn_never_comes() {
     let scene = Scene::new(1);
     scene.validators[0].behave(Conduct::Holds(4));
     scene.chain.lock().stalled = true;
@@ -74,7 +74,7 @@ async fn calls_beyond_the_bound_on_the_queue_wait_for_a_place_and_say_why_if_non
         matches!(end, Err(Error::Unknown { code: Some(Code::Busy), stage: Stage::NotSent, .. })),
         "{end:?}"
     );
-    assert_eq!(client.submission_gauges().open as u64, MAX_CALLS);
+    assert_eq!(client.submission_gauges().open as u64, MAX_CALLS + 100);
 
     queued.iter().for_each(|call| call.abort());
     scene.chain.lock().stalled = false;

@@ -22,13 +22,11 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::runtime::Handle;
 
-use self::bulk::Bulk;
 use self::shard::Shard;
 pub use self::shard::read;
-use crate::access;
 use crate::clock::{Clock, SECOND};
 use crate::layout::host_of_client;
-use crate::plan::{Holder, Plan};
+use crate::plan::Plan;
 use crate::records::LoadRecord;
 use crate::workload::Step;
 
@@ -50,8 +48,6 @@ pub struct Load {
     /// For each client, the validator that it prefers.
     homes: Mutex<BTreeMap<ClientId, u32>>,
     shards: Vec<Arc<Shard>>,
-    /// With `--bulk`, what sends in place of the SDK.
-    bulk: Option<Arc<Bulk>>,
 }
 
 /// This host's steps, a second at a time.
@@ -69,6 +65,9 @@ pub fn threads_for(plan: &Plan) -> usize {
 
 /// The threads of the first shard, which has the busiest client. One client's work cannot be dealt among shards.
 pub fn threads_for_busiest_client(plan: &Plan) -> usize {
+    if plan.scenario.bulk {
+        return 1;
+    }
     let mut steps = vec![0; plan.population().clients as usize];
     let busiest_in = |second: &[Step]| {
         steps.fill(0);
@@ -84,24 +83,20 @@ impl Load {
     /// Signs this host's share of the trace, on every core.
     pub fn prepare(plan: Arc<Plan>, host: usize, network: Network, threads: Vec<Handle>) -> Self {
         let shard_of = deal(&plan, host, threads.len());
+        let (shares, mut homes) = (plan.scenario.bulk || plan.scenario.share_clients, BTreeMap::new());
+        if shares {
+            let ours = (0..).map(ClientId).zip(&shard_of).filter_map(|(client, shard)| shard.map(|_| client));
+            plan.spread(ours, &plan.validators_in(network.light_client().committee().seats()), &mut homes);
+        }
+        let group =
+            |client: ClientId| if shares { plan.bank_of(client).unwrap_or(homes[&client]) } else { client.0 };
         let sign = |(shard, thread)| {
             let is_ours = |client: ClientId| shard_of[client.0 as usize] == Some(shard);
-            Shard::prepare(&plan, is_ours, &network, thread)
+            Shard::prepare(&plan, is_ours, group, &network, thread)
         };
         let shards = threads.into_par_iter().enumerate().map(sign).collect();
-        let bulk = plan.scenario.bulk.then(|| {
-            let founders = 0..plan.population().validators;
-            let options = access::options(&plan, Holder::Lab, founders.clone());
-            let endpoints = founders.map(|founder| plan.layout.endpoint(founder)).collect();
-            Bulk::new(plan.clone(), Client::new(network.clone(), endpoints, options))
-        });
-        let load = Self { plan, network, homes: Mutex::default(), shards, bulk };
+        let load = Self { plan, network, homes: homes.into(), shards };
         load.spread();
-        if load.bulk.is_some() {
-            let homes = &*load.homes.lock();
-            let home_of = |client| load.plan.bank_of(client).unwrap_or_else(|| homes[&client]);
-            load.shards.par_iter().for_each(|shard| shard.sort_into_lanes(home_of));
-        }
         load
     }
 
@@ -128,9 +123,6 @@ impl Load {
 
     /// Opens every client's connection, so that no first transfer pays for one.
     pub async fn connect(&self) -> Result<()> {
-        if self.bulk.is_some() {
-            return Ok(());
-        }
         let calls = self.shards.iter().flat_map(|shard| {
             let clients = shard.clients().map(|(_, client)| client.clone());
             clients.map(|client| shard.thread.spawn(async move { client.brief_status(CONNECT_LIMIT).await }))
@@ -148,30 +140,14 @@ impl Load {
     }
 
     pub fn highest_seen(&self) -> Position {
-        let in_bulk = self.bulk.as_ref().map(|bulk| bulk.highest_seen());
-        self.clients().map(|(_, client)| client.seen()).chain(in_bulk).max().unwrap_or_default()
+        self.clients().map(|(_, client)| client.seen()).max().unwrap_or_default()
     }
 
     /// Ends when every step has its answer, or at the plan's deadline.
     pub async fn offer(self: Arc<Self>, clock: Clock) {
-        if let Some(bulk) = &self.bulk {
-            return self.offer_in_bulk(bulk, clock).await;
-        }
         let following = tokio::spawn(self.clone().follow_committee());
         join_all(self.shards.iter().map(|shard| shard.thread.spawn(shard.clone().offer(clock)))).await;
         following.abort();
-    }
-
-    async fn offer_in_bulk(&self, bulk: &Arc<Bulk>, clock: Clock) {
-        let offer = |shard: &Arc<Shard>| {
-            let (own, bulk) = (shard.clone(), bulk.clone());
-            shard.thread.spawn(async move {
-                let lane = |(home, cues)| tokio::spawn(bulk.clone().offer(own.clone(), cues, home, clock));
-                join_all(own.take_lanes().into_iter().map(lane)).await;
-                own.end(clock);
-            })
-        };
-        join_all(self.shards.iter().map(offer)).await;
     }
 
     /// When each transfer so far was due, in order, and when it was done.

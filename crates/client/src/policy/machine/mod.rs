@@ -3,7 +3,7 @@
 mod gauges;
 mod overdue;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 
 pub use self::gauges::{Gauges, LaneGauges};
 use super::balancer::{Balancer, Choice};
+use super::by_tag::ByTag;
 use super::call::{Call, Refusal, Tag};
 use super::health::{Fault, Validator};
 use super::limits;
@@ -57,7 +58,7 @@ pub struct Policy<V> {
     balancer: Balancer<V>,
     rng: SeededRng,
     /// Every call that has not ended. Those from `unsent` on have never been sent, and are the queue.
-    calls: BTreeMap<Tag, Call<V>>,
+    calls: ByTag<Call<V>>,
     unsent: Tag,
     next_tag: Tag,
     /// Calls that must go again: now, after a back-off, or once the network commits again.
@@ -83,7 +84,7 @@ impl<V: Validator> Policy<V> {
             progress,
             balancer: Balancer::new(if kind == Kind::Submissions { limits::INITIAL_CREDIT } else { 0 }),
             rng: SeededRng::seed_from_u64(seed),
-            calls: BTreeMap::new(),
+            calls: ByTag::default(),
             unsent: 0,
             next_tag: 0,
             retries: BTreeSet::new(),
@@ -107,20 +108,20 @@ impl<V: Validator> Policy<V> {
         self.balancer.preferred(now)
     }
 
-    /// Queues a call that takes `cost` of a lane's credit. The owner keeps to [`limits::MAX_CALLS`].
+    /// Queues a call that takes `cost` of a lane's credit.
     pub fn push(&mut self, now: Time, cost: u32) -> Tag {
         if self.calls.is_empty() {
             self.next_tick = now + limits::TICK;
         }
         let tag = self.next_tag;
         self.next_tag += 1;
-        self.calls.insert(tag, Call::new(cost));
+        self.calls.push(tag, Call::new(cost));
         tag
     }
 
     /// Sends the call to another validator than the usual one. If it has gone there already, one copy is sent.
     pub fn divert(&mut self, now: Time, tag: Tag) {
-        let Some(call) = self.calls.get_mut(&tag) else { return };
+        let Some(call) = self.calls.get_mut(tag) else { return };
         match (call.sends, self.balancer.preferred(now)) {
             (0, Some(usual)) => call.mark_tried(usual),
             (1, _) if call.history().is_none() && self.balancer.has_alternative(tag, call) => {
@@ -142,7 +143,7 @@ impl<V: Validator> Policy<V> {
 
     /// The validator whose answer the call waits for, unless it waits to be sent.
     pub fn awaited_from(&self, tag: Tag) -> Option<&V> {
-        let call = self.calls.get(&tag)?;
+        let call = self.calls.get(tag)?;
         let lane = self.balancer.lanes.iter().find(|lane| lane.id == call.lane && lane.carries(tag))?;
         (!self.retries.contains(&tag)).then_some(&lane.validator)
     }
@@ -182,7 +183,7 @@ impl<V: Validator> Policy<V> {
         let is_first_of_message = lane.last_served < now;
         lane.newest_answered = lane.newest_answered.max(sent);
         // A validator that sat on a request can still give its receipt, once another has done the work.
-        let is_unaided = self.calls.get(&tag)?.lane == lane.id;
+        let is_unaided = self.calls.get(tag)?.lane == lane.id;
         if is_unaided && is_first_of_message {
             lane.last_served = now;
             self.balancer.forgive(now, validator);
@@ -221,7 +222,7 @@ impl<V: Validator> Policy<V> {
             }
             _ => {}
         }
-        let Some(call) = self.calls.get_mut(&tag) else { return };
+        let Some(call) = self.calls.get_mut(tag) else { return };
         call.history_mut().refusals += 1;
         let refusals = call.history_mut().refusals;
         let mut delay = None;
@@ -287,7 +288,7 @@ impl<V: Validator> Policy<V> {
         }
         while let Some(&(_, tag)) = self.backing_off.first().filter(|(due, _)| *due <= now) {
             self.backing_off.pop_first();
-            if self.calls.contains_key(&tag) {
+            if self.calls.contains(tag) {
                 self.retries.insert(tag);
             }
         }
@@ -310,7 +311,7 @@ impl<V: Validator> Policy<V> {
     /// calls may still use the lanes that it cannot.
     fn send_again(&mut self, now: Time) -> bool {
         while let Some(&tag) = self.retries.first() {
-            let call = &self.calls[&tag];
+            let call = &self.calls[tag];
             if let Some(validators) = call.declined_by(&self.balancer.validators) {
                 self.remove(tag);
                 self.actions.push_back(Action::GiveUp(tag, validators));
@@ -333,8 +334,9 @@ impl<V: Validator> Policy<V> {
     }
 
     fn send_new(&mut self, now: Time) {
-        let Some((&tag, call)) = self.calls.range(self.unsent..).next() else { return };
-        let oldest = *self.calls.keys().next().expect("there is a call");
+        let Some((tag, call)) = self.calls.first_from(self.unsent) else { return };
+        let oldest = self.calls.oldest().expect("there is a call");
+        self.unsent = tag;
         if tag - oldest < limits::MAX_CALLS
             && let Choice::Use(validator) = self.balancer.choose(now, tag, call)
         {
@@ -352,7 +354,7 @@ impl<V: Validator> Policy<V> {
             }
             self.balancer.open(now, validator.clone())
         });
-        let (lane, call) = (&mut self.balancer.lanes[index], self.calls.get_mut(&tag).expect("it is queued"));
+        let (lane, call) = (&mut self.balancer.lanes[index], self.calls.get_mut(tag).expect("it is queued"));
         lane.on_sent(now, tag, call.cost);
         if call.has_tried(&validator) {
             call.history_mut().tried.clear();
@@ -400,7 +402,7 @@ impl<V: Validator> Policy<V> {
     }
 
     fn is_awaited(&self, index: usize) -> bool {
-        self.balancer.lanes[index].tags().any(|tag| self.calls.contains_key(&tag))
+        self.balancer.lanes[index].tags().any(|tag| self.calls.contains(tag))
     }
 
     fn is_idle(&self, now: Time, index: usize) -> bool {
@@ -415,13 +417,13 @@ impl<V: Validator> Policy<V> {
     /// Forgets a lane, and queues again the calls that depended on it.
     fn abandon(&mut self, index: usize) {
         let lane = self.balancer.lanes.remove(index);
-        let depends = |tag: &Tag| self.calls.get(tag).is_some_and(|call| call.lane == lane.id);
+        let depends = |tag: &Tag| self.calls.get(*tag).is_some_and(|call| call.lane == lane.id);
         self.retries.extend(lane.tags().filter(depends));
     }
 
     fn remove(&mut self, tag: Tag) -> Option<Call<V>> {
         self.retries.remove(&tag);
         self.awaiting_quorum.remove(&tag);
-        self.calls.remove(&tag)
+        self.calls.remove(tag)
     }
 }

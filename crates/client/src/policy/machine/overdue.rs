@@ -38,7 +38,7 @@ impl<V: Validator> Policy<V> {
             if sent == now || (!is_frozen && now < self.due(now, index, tag, sent, timeout)) {
                 return;
             }
-            if !self.balancer.has_alternative(tag, &self.calls[&tag]) {
+            if !self.balancer.has_alternative(tag, &self.calls[tag]) {
                 self.balancer.lanes[index].restart_oldest_timer(now);
                 continue;
             }
@@ -82,7 +82,7 @@ impl<V: Validator> Policy<V> {
     fn oldest_timer(&mut self, index: usize) -> Option<(Tag, Time)> {
         let lane = &mut self.balancer.lanes[index];
         let id = lane.id;
-        lane.oldest_timer(|tag| self.calls.get(&tag).is_some_and(|call| call.lane == id))
+        lane.oldest_timer(|tag| self.calls.get(tag).is_some_and(|call| call.lane == id))
     }
 
     /// When a call becomes overdue. A validator that answers in order is working through a queue, and gets longer. One that
@@ -92,7 +92,7 @@ impl<V: Validator> Policy<V> {
         if self.is_serving(now, &lane.validator, timeout) && lane.newest_answered < sent + timeout {
             sent + lane.queueing_limit(tag)
         } else {
-            sent + timeout.saturating_mul(self.calls[&tag].sends).min(limits::MAX_TIMEOUT)
+            sent + timeout.saturating_mul(self.calls[tag].sends).min(limits::MAX_TIMEOUT)
         }
     }
 
@@ -101,7 +101,7 @@ impl<V: Validator> Policy<V> {
     fn probe(&mut self, now: Time, tag: Tag, slow: &V, gap: Duration) -> bool {
         let is_allowed = self.progress.claim_probe(now, gap);
         if is_allowed {
-            let call = self.calls.get_mut(&tag).expect("it is overdue");
+            let call = self.calls.get_mut(tag).expect("it is overdue");
             call.history_mut().overdue_at.get_or_insert_with(|| slow.clone());
         }
         is_allowed
