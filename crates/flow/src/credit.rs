@@ -173,6 +173,25 @@ impl CreditCharge {
         true
     }
 
+    /// Moves so many of its units to a charge of their own. It touches no counter that other threads use.
+    pub fn split_off(&mut self, units: usize) -> Self {
+        assert!(units <= self.units - self.parked, "only what is in use and not parked is split");
+        self.units -= units;
+        Self { account: self.account.clone(), units, parked: 0 }
+    }
+
+    /// Takes over another charge of the same account. It touches no such counter either.
+    pub fn merge(&mut self, mut other: Self) {
+        assert!(Arc::ptr_eq(&self.account, &other.account), "a charge is one account's");
+        self.units += std::mem::take(&mut other.units);
+        self.parked += std::mem::take(&mut other.parked);
+    }
+
+    /// How much it holds.
+    pub fn units(&self) -> usize {
+        self.units
+    }
+
     /// The work is done, and only the owner's delay in collecting the result keeps this credit in use.
     pub fn park(&mut self) {
         for parked in self.parked_counters() {
@@ -188,6 +207,9 @@ impl CreditCharge {
 
 impl Drop for CreditCharge {
     fn drop(&mut self) {
+        if self.units == 0 {
+            return;
+        }
         for parked in self.parked_counters() {
             parked.fetch_sub(self.parked, Relaxed);
         }
@@ -229,6 +251,21 @@ mod tests {
         assert_eq!((held[0], idle.credit(NOW)), (1000, 334));
         drop(charges);
         assert_eq!((idle.credit(NOW), pool.used()), (1000, 0));
+    }
+
+    #[test]
+    fn splitting_and_merging_charges_neither_frees_nor_loses_credit() {
+        let pool = CreditPool::new(LIMITS, 3000);
+        let mut whole = pool.account(&Arc::default()).charge(10);
+        let [mut first, second, third] = [1, 2, 7].map(|units| whole.split_off(units));
+        drop(whole);
+        first.merge(second);
+        first.park();
+        assert_eq!((pool.used(), first.units()), (10, 3));
+        drop(first);
+        assert_eq!((pool.used(), pool.parked.load(Relaxed)), (7, 0));
+        drop(third);
+        assert_eq!(pool.used(), 0);
     }
 
     #[test]

@@ -208,9 +208,14 @@ impl Directory {
 
     /// Whether the pages are cached that decide if the request would get an entry.
     pub fn can_judge(&mut self, request: &Request) -> bool {
+        self.is_eligible(request).is_some()
+    }
+
+    /// Whether the request would get an entry, or `None` if a page must be fetched first.
+    pub fn is_eligible(&mut self, request: &Request) -> Option<bool> {
         let Snapshot { tip, registry } = &self.committed;
         let mut view = View { pages: &mut self.pages, tags: &mut self.tags, speculative: None };
-        eligibility::judge(registry, &mut view, request, tip.ledger_head.time).is_ok()
+        Some(eligibility::judge(registry, &mut view, request, tip.ledger_head.time).ok()?.is_ok())
     }
 
     /// Why the request would get no entry in the open epoch, if it is known that it would not.

@@ -31,6 +31,8 @@ pub enum Usage {
     Prove(usize),
     /// This many clients' calls were taken up.
     AdmitCalls(usize),
+    /// This many more requests were taken up, which came in the batches of those calls.
+    AdmitBatched(usize),
 }
 
 thread_local! {

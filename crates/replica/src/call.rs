@@ -17,7 +17,7 @@ use crate::Status;
 pub struct CallId(pub u64);
 
 /// The shell's name for the connection that a call came on. Calls are served fairly by it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId {
     /// The credential that it showed.
     pub credential: u32,
@@ -120,6 +120,23 @@ pub enum Call {
     Turn(Box<TurnStep>),
 }
 
+/// Requests that came together on one connection. Each is a [`Call::Submit`] with an id and an answer of its own, but they
+/// pass the replica's queues as one.
+#[derive(Clone, Debug)]
+pub struct Submissions {
+    /// Where they came from.
+    pub connection: ConnectionId,
+    /// The requests may share one buffer, which should hold little else.
+    pub calls: Vec<(CallId, Request)>,
+}
+
+impl Submissions {
+    /// The credit that they take.
+    pub(crate) fn units(&self) -> usize {
+        self.calls.iter().map(|(_, request)| request.credit_units() as usize).sum()
+    }
+}
+
 /// How an operator gets a turn to stop a validator. No other validator's turn counts on one that has a turn.
 #[derive(Clone, Debug)]
 pub enum TurnStep {
@@ -150,7 +167,7 @@ pub struct Reply {
 /// What a successful [`Call`] returns.
 #[derive(Clone, Debug)]
 pub enum Response {
-    /// For [`Call::Submit`] and [`Call::Receipt`].
+    /// For [`Call::Submit`] and [`Call::Receipt`]. The receipts of a new commit come together, as [`Receipts`](crate::Receipts).
     Receipt(Receipt),
     /// For [`Call::Balance`]. An account that exists comes with the proof of the governors' freeze.
     Balance(Balance, Option<FreezeProof>),

@@ -6,8 +6,8 @@ use epochal_consensus::{Signed, cosigning};
 use epochal_protocol::{Conflict, Epoch, MemberId, Position, PublicKey, View};
 
 use crate::{
-    Call, CallId, Command, ConnectionId, Credit, Job, JobResult, Message, Reply, Report, Task, TaskResult,
-    Trust,
+    Call, CallId, Command, ConnectionId, Credit, Job, JobResult, Message, Receipts, Reply, Report,
+    Submissions, Task, TaskResult, Trust,
 };
 
 /// An input to [`Replica::handle`](crate::Replica::handle).
@@ -38,7 +38,7 @@ pub enum Event {
     Connected(PublicKey),
     /// The link to this peer has gone down.
     Disconnected(PublicKey),
-    /// A client's call. Each gets exactly one [`Action::Reply`].
+    /// A client's call. Each is answered exactly once, by an [`Action::Reply`] or among [`Action::Receipts`].
     Call {
         /// The id that the reply will carry.
         call_id: CallId,
@@ -47,6 +47,8 @@ pub enum Event {
         /// What the client asks.
         call: Call,
     },
+    /// Several calls that submit requests.
+    Submissions(Submissions),
     /// The job of an [`Action::Work`] has finished.
     JobDone(JobResult),
     /// The store has something to report of an [`Action::Store`].
@@ -80,6 +82,8 @@ pub enum Action {
         /// The answer.
         reply: Reply,
     },
+    /// Answer the calls whose requests have just been committed.
+    Receipts(Receipts),
     /// Replaces the last figures. The shell must read no more submissions than they allow.
     Credit(Credit),
     /// Run the job on any thread, and report [`Event::JobDone`].
@@ -102,6 +106,31 @@ pub enum Action {
     Cosign(cosigning::Request),
     /// A signature has been released, and the messages that carry it follow. The node need not act on it.
     Released(Signed),
+}
+
+impl Event {
+    /// The same with an event for each call, for a wrapper round a replica that looks at calls one by one.
+    pub fn one_by_one(self) -> Vec<Self> {
+        let Self::Submissions(Submissions { connection, calls }) = self else { return vec![self] };
+        let alone = |(call_id, request)| Self::Call { call_id, connection, call: Call::Submit(request) };
+        calls.into_iter().map(alone).collect()
+    }
+}
+
+impl Action {
+    /// The same with a reply for each call, and so a proof for each receipt.
+    pub fn one_by_one(self) -> impl Iterator<Item = Self> {
+        let mut replies = Vec::new();
+        let other = match self {
+            Self::Receipts(receipts) => {
+                let reply = |(nth, &call_id)| Self::Reply { call_id, reply: receipts.reply(nth) };
+                replies.extend(receipts.calls().iter().enumerate().map(reply));
+                None
+            }
+            other => Some(other),
+        };
+        replies.into_iter().chain(other)
+    }
 }
 
 /// A node that may be connected.

@@ -8,14 +8,13 @@ use bytes::Bytes;
 use epochal_protocol::limits::MAX_EXPANSION;
 use epochal_protocol::{
     BatchVerifier, BlockRef, Committee, Header, Invalid, LedgerHead, NetworkId, Payload, Position,
-    ProvedEntries, PublicKey, Qc, Receipt, Request, SeededRng, SignatureCache, Time, Verified,
+    ProvedEntries, PublicKey, Qc, Request, SeededRng, SignatureCache, Time, Verified,
 };
 use rand::SeedableRng;
 
-use crate::CallId;
+use crate::Message;
 use crate::blocks::{self, BlockBody, IdleWorkers, PayloadPart, Relays, Verdict};
-use crate::execution::ReceiptBatch;
-use crate::mempool::{BatchCheck, CheckedBatch};
+use crate::mempool::{BatchCheck, CheckedBatch, Forward};
 use crate::sync::state::{StateSyncJob, StateSyncJobResult};
 
 /// A piece of work for a worker thread, such as verifying signatures or decoding shards. It carries all its inputs,
@@ -36,7 +35,8 @@ pub(crate) enum Work {
     /// Shards that need only be decoded.
     CertifiedShards(BlockRef, Box<Header>, BTreeMap<u16, Bytes>),
     PayloadPart(BlockRef, PayloadPart),
-    Receipts(ReceiptBatch),
+    /// The ticket, and the batches to encode for the leader.
+    Forwards(u64, Vec<Forward>),
     /// A QC that a peer has sent alone.
     Qc(PublicKey, Arc<Qc>, Arc<Committee>),
     Requests(Checker, Vec<Request>),
@@ -79,7 +79,7 @@ pub enum JobStep {
 #[derive(Debug)]
 pub(crate) enum Finding {
     Payload(BlockRef, Verdict),
-    Receipts(Vec<(CallId, Receipt)>),
+    Forwards(u64, Vec<Message>),
     Qc(PublicKey, Result<Box<Verified<Qc>>, Invalid>),
     Requests(Checker, Vec<Result<Verified<Request>, Request>>),
     Batch(CheckedBatch),
@@ -100,7 +100,7 @@ impl Job {
         Self { network, signatures: signatures.clone(), began, rng: Box::new(SeededRng::from_rng(rng)), work }
     }
 
-    /// Whether a vote or a receipt waits for this job. Other jobs only add to the load, so it should run before them.
+    /// Whether a vote or a block waits for this job. Other jobs only add to the load, so it should run before them.
     pub fn is_urgent(&self) -> bool {
         matches!(
             self.work,
@@ -109,7 +109,7 @@ impl Job {
                 | Work::CertifiedShards(..)
                 | Work::PayloadPart(..)
                 | Work::Build(..)
-                | Work::Receipts(_)
+                | Work::Forwards(..)
                 | Work::Qc(..)
         )
     }
@@ -125,7 +125,7 @@ impl Job {
             Work::PayloadPart(_, part) => part.bytes(),
             Work::CertifiedShards(..)
             | Work::Build(..)
-            | Work::Receipts(_)
+            | Work::Forwards(..)
             | Work::Qc(..)
             | Work::Entries(..)
             | Work::StateSync(_) => 0,
@@ -183,7 +183,9 @@ impl Job {
             Work::Qc(from, qc, committee) => {
                 Finding::Qc(from, Arc::unwrap_or_clone(qc).verify(&committee).map(Box::new))
             }
-            Work::Receipts(batch) => Finding::Receipts(batch.prove()),
+            Work::Forwards(ticket, batches) => {
+                Finding::Forwards(ticket, batches.iter().map(Forward::encode).collect())
+            }
             Work::Requests(checker, requests) => Finding::Requests(
                 checker,
                 Request::verify_each_with(requests, self.network, verifier, &mut self.rng),

@@ -61,7 +61,7 @@ pub use blocks::{IdleWorkers, Shard};
 pub use call::*;
 pub use event::*;
 pub use execution::{
-    Command, Executor, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Report, Subject,
+    Command, Executor, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Receipts, Report, Subject,
 };
 pub use grievance::Grievance;
 pub use job::{Job, JobResult, JobStep};

@@ -624,8 +624,7 @@ impl Replica {
         let Some((height, commit_proof)) = self.ordering.next_commit(executor)? else { return Ok(()) };
         let executions = executor.commit(height, &commit_proof, self.cx.now, &mut self.out);
         self.catch_up.on_block_committed();
-        let receipts = self.requests.on_committed(&executions, &commit_proof, &mut self.out);
-        self.send_receipts(receipts);
+        self.requests.on_committed(&executions, &commit_proof, &mut self.out);
         if executions.iter().any(|(_, execution)| !execution.entries.is_empty()) {
             self.order(|ordering, env| ordering.tell_those_left_out(env));
         }

@@ -152,6 +152,9 @@ impl ByzantineNode {
 
     /// Gives the replica an event, unless a behaviour drops or delays it.
     pub fn handle(&mut self, replica: &mut Replica, now: Time, mut event: Event) {
+        if matches!(event, Event::Submissions(_)) {
+            return event.one_by_one().into_iter().for_each(|call| self.handle(replica, now, call));
+        }
         self.now = now;
         if let Event::Message { from, message } = &event {
             self.note_site(*from, message);
@@ -205,7 +208,7 @@ impl ByzantineNode {
         }
         self.attack_term(replica);
         let (truths, mut actions) = (replica.advance(now), Vec::new());
-        for mut action in truths {
+        for mut action in truths.into_iter().flat_map(Action::one_by_one) {
             match &mut action {
                 Action::Store(Task::Keep(certified)) => self.note_checkpoint(&certified.checkpoint),
                 Action::Reached(Milestone::EnteredView(view)) => self.enter(*view),

@@ -9,16 +9,17 @@ use epochal_api::{
     SubmitBatch, SubmitRequest,
 };
 use epochal_protocol::state_tree::LeafProof;
-use epochal_protocol::{AccountId, CommitProof, ProvedEntries, Receipt, codec};
+use epochal_protocol::{AccountId, codec};
 use epochal_replica::{Call, Reply};
 
 use super::methods;
 use super::responses::{self, ApiResponse};
 use crate::limits;
 use crate::runtime::credit::Class;
-use crate::runtime::waiters::Label;
+use crate::runtime::delivery::Label;
+use crate::runtime::receipts;
 
-/// About what an entry or a refusal takes in a response, beside its request.
+/// About what a balance or a refusal takes in a response, beside any proof.
 const ITEM_BYTES: usize = 96;
 
 /// The replica's reply to a call, or the response to one that the replica never saw.
@@ -52,6 +53,10 @@ pub trait Message: Sized {
     fn into_calls(self) -> Vec<Self::Call>;
     /// Adds the outcome of one call to a response that is not full.
     fn add(response: &mut Self::Builder, label: Label, outcome: Outcome<Self::Call>);
+    /// Adds receipts to a response that is not full.
+    fn add_receipts(_: &mut Self::Builder, _: Group) {
+        unreachable!("only a stream of batches of submissions gets receipts together")
+    }
     /// Whether nothing has been added.
     fn is_empty(response: &Self::Builder) -> bool;
     /// Whether nothing more may be added.
@@ -173,42 +178,12 @@ impl Message for GetBalanceBatch {
     }
 }
 
-/// Receipts for one response. The replica gives those of a block together and in the order of the log, so it is enough
-/// to compare each with the one before.
+/// Receipts and refusals for one response, and about how many bytes they take.
 #[derive(Default)]
 pub struct Receipts {
-    groups: Vec<(CommitProof, Vec<ProvedEntries>, Vec<u64>)>,
+    groups: Vec<Group>,
     refusals: Vec<ReceiptResponse>,
     bytes: usize,
-}
-
-impl Receipts {
-    fn add(&mut self, tag: u64, Receipt { entry, proof, commit_proof }: Receipt) {
-        self.bytes += ITEM_BYTES + entry.request().map_or(0, |(request, _)| request.bytes().len());
-        // Only a fence's outcome can be much larger than its request.
-        if let Some((_, epochal_protocol::Outcome::Fenced(found))) = entry.request() {
-            self.bytes += size_of_val(&*found.used);
-        }
-        if self.groups.last().is_none_or(|(last, ..)| *last != commit_proof) {
-            self.groups.push((commit_proof, Vec::new(), Vec::new()));
-        }
-        let (_, runs, tags) = self.groups.last_mut().expect("there is a group");
-        tags.push(tag);
-        let is_next = |run: &ProvedEntries| {
-            run.entries.last().is_some_and(|last| last.position.next() == entry.position)
-        };
-        match runs.last_mut() {
-            // The proof of a run is what lies before its first entry, and after its last.
-            Some(run) if is_next(run) => {
-                run.proof.after = proof.after;
-                run.entries.push(entry);
-            }
-            _ => {
-                self.bytes += size_of_val(&*proof.before) + size_of_val(&*proof.after);
-                runs.push(ProvedEntries { entries: vec![entry], proof });
-            }
-        }
-    }
 }
 
 impl Message for SubmitBatch {
@@ -224,11 +199,25 @@ impl Message for SubmitBatch {
     fn add(response: &mut Receipts, label: Label, outcome: Outcome<SubmitRequest>) {
         match outcome {
             Ok(Reply { answer: Ok(epochal_replica::Response::Receipt(receipt)), .. }) => {
-                response.add(label.tag, receipt);
+                Self::add_receipts(response, receipts::alone(label.tag, receipt));
             }
             refused => {
                 response.bytes += ITEM_BYTES;
                 response.refusals.push(SubmitRequest::respond(label, refused));
+            }
+        }
+    }
+
+    fn add_receipts(response: &mut Receipts, group: Group) {
+        response.bytes += group.runs.iter().map(|run| run.len()).sum::<usize>() + size_of_val(&*group.tags);
+        match response.groups.last_mut() {
+            Some(last) if last.commit_proof == group.commit_proof => {
+                last.runs.extend(group.runs);
+                last.tags.extend(group.tags);
+            }
+            _ => {
+                response.bytes += group.commit_proof.len();
+                response.groups.push(group);
             }
         }
     }
@@ -242,12 +231,6 @@ impl Message for SubmitBatch {
     }
 
     fn finish(response: Receipts, credit: impl FnOnce() -> Credit) -> ReceiptBatch {
-        let encode = |(commit_proof, runs, tags): (CommitProof, Vec<ProvedEntries>, Vec<u64>)| Group {
-            commit_proof: codec::encode(&commit_proof).into(),
-            runs: runs.iter().map(|run| codec::encode(run).into()).collect(),
-            tags,
-        };
-        let groups = response.groups.into_iter().map(encode).collect();
-        ReceiptBatch { credit: Some(credit()), groups, refusals: response.refusals }
+        ReceiptBatch { credit: Some(credit()), groups: response.groups, refusals: response.refusals }
     }
 }

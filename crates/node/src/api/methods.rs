@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use epochal_api::problem::Code;
 use epochal_api::*;
 use epochal_protocol::{
@@ -25,8 +24,7 @@ pub async fn submit(caller: Caller, call: SubmitRequest) -> ReceiptResponse {
 
 /// Parses a submission into a call on the replica, or says why it is malformed.
 pub fn submission(call: &SubmitRequest) -> Result<Call, String> {
-    // Copied, or a request would pin its connection's whole buffer for as long as it waits.
-    let request = Request::parse(Bytes::copy_from_slice(&call.request)).map_err(|malformed| malformed.0)?;
+    let request = Request::parse(call.request.clone()).map_err(|malformed| malformed.0)?;
     Ok(Call::Submit(request))
 }
 

@@ -20,9 +20,10 @@ use super::batches::{Message, Streamed};
 use super::{methods, responses};
 use crate::limits;
 use crate::runtime::credit::Class;
+use crate::runtime::delivery::Delivery;
 use crate::runtime::dispatcher::Caller;
 use crate::runtime::mailbox::Mailbox;
-use crate::runtime::waiters::{Labelled, ReplyTo};
+use crate::runtime::waiters::ReplyTo;
 use crate::runtime::{credit, gathering, moderation};
 
 /// The responses of one stream, in the order in which they become ready.
@@ -32,7 +33,7 @@ pub struct Answers<M: Message> {
     intake: Option<Streaming<M>>,
     /// The calls of the latest message that there has been no credit for.
     unread: std::vec::IntoIter<M::Call>,
-    replies: Mailbox<Labelled>,
+    replies: Mailbox<Delivery>,
     pending: Pending,
     /// How many those are.
     unanswered: usize,
@@ -48,16 +49,16 @@ pub struct Answers<M: Message> {
 struct Pending(VecDeque<(Instant, usize)>);
 
 impl Pending {
-    fn insert(&mut self, read_at: Instant) {
+    fn insert(&mut self, read_at: Instant, calls: usize) {
         match self.0.back_mut() {
-            Some((latest, count)) if *latest == read_at => *count += 1,
-            _ => self.0.push_back((read_at, 1)),
+            Some((latest, count)) if *latest == read_at => *count += calls,
+            _ => self.0.push_back((read_at, calls)),
         }
     }
 
-    fn remove(&mut self, read_at: Instant) {
+    fn remove(&mut self, read_at: Instant, calls: usize) {
         let nth = self.0.binary_search_by_key(&read_at, |(at, _)| *at).expect("a call is answered once");
-        self.0[nth].1 -= 1;
+        self.0[nth].1 -= calls;
         if self.0[nth].1 == 0 {
             self.0.remove(nth);
         }
@@ -103,20 +104,32 @@ impl<M: Message> Answers<M> {
     /// Until when the replies that are ready should wait for others, if they should.
     fn held_until(&self, now: Instant) -> Option<Instant> {
         let until = self.last_response? + self.gathering(now);
-        (now < until && (1..self.unanswered.min(GATHERED_CALLS)).contains(&self.replies.len()))
-            .then_some(until)
+        let ready = || self.replies.size_of_first(GATHERED_CALLS, Delivery::calls);
+        (now < until && (1..self.unanswered.min(GATHERED_CALLS)).contains(&ready())).then_some(until)
     }
 
     /// Moves the replies that are ready into the response.
     fn take_replies(&mut self, context: &mut Context, now: Instant, response: &mut M::Builder) {
         while !M::is_full(response)
-            && let Poll::Ready(Labelled { label, read_at, reply, .. }) = self.replies.poll_take(context)
+            && let Poll::Ready(delivery) = self.replies.poll_take(context)
         {
-            self.pending.remove(read_at);
-            self.unanswered -= 1;
-            self.latency = now - read_at;
-            M::add(response, label, Ok(reply));
+            match delivery {
+                Delivery::Reply(one) => {
+                    self.count_answered(now, (one.read_at, 1));
+                    M::add(response, one.label, Ok(one.reply));
+                }
+                Delivery::Receipts(proved) => {
+                    proved.read_at.into_iter().for_each(|read| self.count_answered(now, read));
+                    M::add_receipts(response, proved.group);
+                }
+            }
         }
+    }
+
+    fn count_answered(&mut self, now: Instant, (read_at, calls): (Instant, usize)) {
+        self.pending.remove(read_at, calls);
+        self.unanswered -= calls;
+        self.latency = now - read_at;
     }
 
     /// Passes calls to the replica while there is credit. Returns whether it stopped for want of that.
@@ -128,10 +141,11 @@ impl<M: Message> Answers<M> {
     ) -> Result<bool, Status> {
         let (account, time) = (self.caller.account(M::Call::CLASS), credit::now());
         while let Some(messages) = &mut self.intake {
-            if !account.has_credit(time) {
+            let room = account.credit(time).saturating_sub(account.used());
+            if room == 0 {
                 return Ok(true);
             }
-            let Some(call) = self.unread.next() else {
+            if self.unread.len() == 0 {
                 let Poll::Ready(message) = messages.poll_next_unpin(context) else { break };
                 moderation::count_message();
                 match message.transpose()?.map(M::into_calls) {
@@ -147,23 +161,34 @@ impl<M: Message> Answers<M> {
                     None => self.intake = None,
                 }
                 continue;
-            };
-            let (label, call) = call.parse();
-            match methods::admit(&self.caller, call) {
-                Ok(call) => {
-                    let (replies, has_heartbeat) = (self.replies.address(), M::HAS_HEARTBEAT);
-                    self.caller.submit(call, now, ReplyTo::Stream { replies, label, has_heartbeat });
-                    self.pending.insert(now);
-                    self.unanswered += 1;
-                    gathering::count_call();
-                }
-                Err(refusal) => {
-                    account.penalise(time, CallError::Malformed("").penalty_micros());
-                    M::add(response, label, Err(refusal));
-                    if M::is_full(response) {
+            }
+            // What there is credit for goes as one batch. A refusal ends it, since its penalty may stop the credit.
+            let (mut batch, mut taken) = (Vec::with_capacity(self.unread.len().min(room)), 0);
+            while taken < room
+                && let Some((label, call)) = self.unread.next().map(|call| call.parse())
+            {
+                match methods::admit(&self.caller, call) {
+                    Ok(call) => {
+                        taken += Class::of(&call).1;
+                        batch.push((call, label));
+                    }
+                    Err(refusal) => {
+                        account.penalise(time, CallError::Malformed("").penalty_micros());
+                        M::add(response, label, Err(refusal));
                         break;
                     }
                 }
+            }
+            if !batch.is_empty() {
+                self.pending.insert(now, batch.len());
+                self.unanswered += batch.len();
+                gathering::count_calls(batch.len());
+                let reply_to =
+                    || ReplyTo::Stream { replies: self.replies.address(), has_heartbeat: M::HAS_HEARTBEAT };
+                self.caller.submit(batch, now, reply_to);
+            }
+            if M::is_full(response) {
+                break;
             }
         }
         Ok(false)

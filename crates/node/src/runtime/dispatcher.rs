@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
 use epochal_flow::CreditAccount;
-use epochal_protocol::{MemberId, Position};
+use epochal_protocol::{MemberId, Position, Request};
 use epochal_replica::{Call, CallError, Reply, Response, Status};
 use serde::Serialize;
 use tokio::runtime::Handle;
@@ -22,15 +22,16 @@ use crate::cosigner::link::Link;
 use crate::limits;
 use crate::p2p::{Build, Peers, SOFTWARE, Traffic, WIRE_VERSION};
 use crate::runtime::credit::{self, Accounts, Class, Groups, Pools};
+use crate::runtime::delivery::Label;
 use crate::runtime::inbox::Inbox;
-use crate::runtime::waiters::{Replies, ReplyTo, Waiter, Waiters};
+use crate::runtime::waiters::{Asked, Replies, ReplyTo, Waiter, Waiters};
 use crate::telemetry::metrics::Metrics;
 use crate::telemetry::stalls::Stalls;
 
 /// Passes calls to the replica, and holds the other parts of the node that handlers read.
 pub struct Dispatcher {
     /// One for each client thread, bounded by the credit that each call holds.
-    calls: Vec<mpsc::UnboundedSender<(Call, Waiter)>>,
+    calls: Vec<mpsc::UnboundedSender<Asked>>,
     /// The credit that connections share.
     pub credit: Pools,
     /// The part of it that the node's own callers have.
@@ -198,14 +199,34 @@ impl Caller {
         self.accounts.of(class)
     }
 
-    /// Queues a call, whose reply will go to `reply_to`. The connection must have credit for it, and it must have been [checked](Self::check).
-    pub fn submit(&self, call: Call, now: Instant, reply_to: ReplyTo) {
-        let (class, units) = Class::of(&call);
-        let waiter =
-            Waiter::new(&call, now, self.accounts.connection, self.account(class).charge(units), reply_to)
-                .behind(self.access.as_ref().and_then(|access| access.screen(&call)));
+    /// Queues calls of one class, each with where its reply goes. The connection must have credit for them, and they must have
+    /// been [checked](Self::check).
+    pub fn submit(&self, calls: Vec<(Call, Label)>, now: Instant, mut reply_to: impl FnMut() -> ReplyTo) {
+        let Some((class, _)) = calls.first().map(|(call, _)| Class::of(call)) else { return };
+        let mut charge = self.account(class).charge(calls.iter().map(|(call, _)| Class::of(call).1).sum());
+        let room = if class == Class::Writes { calls.len() } else { 0 };
+        let (mut requests, mut waiters, mut others) =
+            (Vec::with_capacity(room), Vec::with_capacity(room), Vec::new());
+        for (call, label) in calls {
+            let screen = self.access.as_ref().and_then(|access| access.screen(&call));
+            let waiter =
+                Waiter::new((&call, label), now, charge.split_off(Class::of(&call).1), reply_to(), screen);
+            match call {
+                Call::Submit(request) => {
+                    requests.push(request);
+                    waiters.push(waiter);
+                }
+                other => others.push((other, waiter)),
+            }
+        }
+        // Copied, or they would pin their connection's whole buffer for as long as they wait.
+        let requests = Request::copy_all(&requests).into_iter().zip(waiters).collect();
         // It fails only when the node is stopping, and then the connection closes.
-        _ = self.dispatcher.calls[self.thread].send((call, waiter));
+        _ = self.dispatcher.calls[self.thread].send(Asked {
+            connection: self.accounts.connection,
+            requests,
+            others,
+        });
     }
 
     /// Makes a call and waits for its reply. Without credit it waits for that first, and is refused only if none comes.
@@ -223,7 +244,10 @@ impl Caller {
             waited += pause;
         }
         let (reply_to, reply) = oneshot::channel();
-        self.submit(call, Instant::now(), ReplyTo::Call(reply_to));
+        let mut reply_to = Some(ReplyTo::Call(reply_to));
+        self.submit(vec![(call, Label::default())], Instant::now(), || {
+            reply_to.take().expect("it is one call")
+        });
         // The dispatcher's own timeout runs from now, and so would come late by the wait for credit.
         let metrics = &self.dispatcher.metrics;
         let reply = match waited {

@@ -117,7 +117,10 @@ impl Driver {
                         shares.push_in_order(peer, machine.flow_of(&peer), (event, None));
                     }
                     Input::Event(event) => machine.handle(now, event),
-                    Input::Calls(calls) => {
+                    Input::Calls(calls, submissions) => {
+                        submissions
+                            .into_iter()
+                            .for_each(|batch| machine.handle(now, Event::Submissions(batch)));
                         for (call_id, connection, call) in calls {
                             machine.handle(now, Event::Call { call_id, connection, call });
                         }
@@ -151,7 +154,8 @@ impl Driver {
     /// Carries out actions in order of urgency: messages and jobs, then storage and execution, then replies to clients.
     fn dispatch(&mut self, now: Time, actions: Vec<Action>) -> Result<()> {
         let (mut commands, mut tasks, mut halt) = (Vec::new(), Vec::new(), None);
-        let mut replies = vec![Vec::new(); self.replies.len()];
+        let mut replies =
+            vec![Replies { time: now, each: Vec::new(), receipts: Vec::new() }; self.replies.len()];
         let mut trust = None;
         for action in actions {
             match action {
@@ -172,7 +176,16 @@ impl Driver {
                     }
                     tasks.push(task);
                 }
-                Action::Reply { call_id, reply } => replies[thread_of(call_id)].push((call_id, reply)),
+                Action::Reply { call_id, reply } => replies[thread_of(call_id)].each.push((call_id, reply)),
+                Action::Receipts(receipts) => {
+                    let (receipts, mut is_awaited) = (Arc::new(receipts), vec![false; replies.len()]);
+                    receipts.calls().iter().for_each(|&call_id| is_awaited[thread_of(call_id)] = true);
+                    for (thread, _) in
+                        replies.iter_mut().zip(is_awaited).filter(|(_, is_awaited)| *is_awaited)
+                    {
+                        thread.receipts.push(receipts.clone());
+                    }
+                }
                 Action::Credit(credit) => {
                     self.dispatcher.credit.of(Class::Writes).set_capacity(credit.capacity());
                     self.metrics.on_credit(credit);
@@ -196,7 +209,7 @@ impl Driver {
         self.threads.store(tasks);
         self.threads.execute(commands);
         for (thread, replies) in self.replies.iter().zip(replies).filter(|(_, replies)| !replies.is_empty()) {
-            _ = thread.send((now, replies));
+            _ = thread.send(replies);
         }
         halt.map_or(Ok(()), Err)
     }

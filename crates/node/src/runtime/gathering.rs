@@ -46,9 +46,9 @@ pub fn on_sleep() {
     LOAD.with_borrow_mut(|load| load.awake_before += load.awake_since.elapsed());
 }
 
-/// This thread has read a call from a stream.
-pub fn count_call() {
-    LOAD.with_borrow_mut(|load| load.calls += 1);
+/// This thread has read so many calls from a stream.
+pub fn count_calls(calls: usize) {
+    LOAD.with_borrow_mut(|load| load.calls += calls as u64);
 }
 
 /// The period for a stream of this thread, whose latest call was answered after this `latency`.

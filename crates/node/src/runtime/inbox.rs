@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochal_protocol::PublicKey;
-use epochal_replica::{Call, CallId, ConnectionId, Event, Message};
+use epochal_replica::{Call, CallId, ConnectionId, Event, Message, Submissions};
 
 use crate::Result;
 use crate::p2p::Credit;
@@ -19,7 +19,7 @@ pub enum Input {
     /// Likewise, from a stranger.
     Stranger { from: PublicKey, message: Message, credit: Credit },
     /// Calls that one thread has read. They come together, so that they wake the replica once.
-    Calls(Vec<(CallId, ConnectionId, Call)>),
+    Calls(Vec<(CallId, ConnectionId, Call)>, Vec<Submissions>),
     /// Any other event for the replica.
     Event(Event),
     /// Ends the driver, with this outcome.

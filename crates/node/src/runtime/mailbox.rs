@@ -32,9 +32,9 @@ impl<T> Mailbox<T> {
         Address(Arc::downgrade(&self.0))
     }
 
-    /// How many items wait. Only the first of them has woken the task.
-    pub fn len(&self) -> usize {
-        self.0.lock().items.len()
+    /// The sum of the sizes of the first so many items. Only the first of them has woken the task.
+    pub fn size_of_first(&self, most: usize, size: impl Fn(&T) -> usize) -> usize {
+        self.0.lock().items.iter().take(most).map(size).sum()
     }
 
     /// Takes the oldest item, or has the task woken for the next.
@@ -50,6 +50,11 @@ impl<T> Mailbox<T> {
 }
 
 impl<T> Address<T> {
+    /// It differs from that of any other mailbox to which an address exists.
+    pub fn id(&self) -> usize {
+        self.0.as_ptr().addr()
+    }
+
     /// Delivers an item, or drops it if the reader has gone.
     pub fn send(&self, item: T) {
         let Some(inner) = self.0.upgrade() else { return };

@@ -4,6 +4,7 @@
 //! - [`shares`] divides that thread among the members whose messages wait.
 //! - [`threads`] run its jobs and storage tasks, which they take from a [`queue`].
 //! - [`dispatcher`] takes calls for it, within each connection's [`credit`], and [`waiters`] routes the replies to each [`mailbox`].
+//!   A mailbox holds each as a [`delivery`], and [`receipts`] makes one of all that a commit has for a stream.
 //! - [`listen`], [`lobby`], [`pending`] and [`http`] accept connections, give them turns, hold them until they authenticate, and serve HTTP.
 //! - [`moderation`] keeps the threads that serve clients from waking for every packet, and [`gathering`] makes the packets fewer.
 
@@ -12,6 +13,7 @@ pub mod clock;
 pub mod contention;
 pub mod credit;
 pub mod crowding;
+pub mod delivery;
 pub mod descriptors;
 pub mod dispatcher;
 pub mod driver;
@@ -25,6 +27,7 @@ pub mod moderation;
 pub mod pending;
 pub mod probation;
 pub mod queue;
+pub mod receipts;
 pub mod scrub_pace;
 pub mod shares;
 pub mod signals;

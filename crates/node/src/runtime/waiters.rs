@@ -6,25 +6,52 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use epochal_flow::CreditCharge;
-use epochal_protocol::{AccountId, Content, Time};
-use epochal_replica::{Call, CallError, CallId, ConnectionId, Reply, Response};
+use epochal_protocol::{Content, Request, Time};
+use epochal_replica::{Call, CallError, CallId, ConnectionId, Receipts, Reply, Response, Submissions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::access::Screen;
 use crate::limits;
 use crate::runtime::credit;
+use crate::runtime::delivery::{Delivery, Label, Labelled};
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::mailbox::Address;
+use crate::runtime::receipts::Groups;
 use crate::telemetry::metrics::Metrics;
 
-/// The replies of one turn of the replica, and its time.
-pub type Replies = (Time, Vec<(CallId, Reply)>);
+/// What one turn of the replica has for one thread.
+#[derive(Clone)]
+pub struct Replies {
+    /// The replica's time.
+    pub time: Time,
+    /// Replies to single calls.
+    pub each: Vec<(CallId, Reply)>,
+    /// The receipts of commits, of which some are for other threads.
+    pub receipts: Vec<Arc<Receipts>>,
+}
+
+impl Replies {
+    /// Whether it has nothing.
+    pub fn is_empty(&self) -> bool {
+        self.each.is_empty() && self.receipts.is_empty()
+    }
+}
+
+/// Calls that one connection has made together.
+pub struct Asked {
+    /// That connection.
+    pub connection: ConnectionId,
+    /// Its submissions.
+    pub requests: Vec<(Request, Waiter)>,
+    /// Its other calls.
+    pub others: Vec<(Call, Waiter)>,
+}
 
 /// A call that waits for its reply. Only that reply frees its credit, so neither hanging up nor being told to retry
 /// gains a client more room.
 pub struct Waiter {
-    connection: ConnectionId,
+    label: Label,
     since: Instant,
     has_submitted: bool,
     charge: CreditCharge,
@@ -38,62 +65,44 @@ pub enum ReplyTo {
     /// To a unary call.
     Call(oneshot::Sender<Reply>),
     /// To a stream that carries many calls. If that has a heartbeat, the call is never timed out.
-    Stream { replies: Address<Labelled>, label: Label, has_heartbeat: bool },
-}
-
-/// What is needed of a streamed call to build its response.
-#[derive(Clone, Copy)]
-pub struct Label {
-    /// The caller's tag, which the response echoes.
-    pub tag: u64,
-    /// For a balance read, the account.
-    pub account: AccountId,
-}
-
-/// A reply on its way to a stream. It keeps its credit until the stream has taken it.
-pub struct Labelled {
-    /// Which call it answers.
-    pub label: Label,
-    /// When that call was read.
-    pub read_at: Instant,
-    /// The replica's reply.
-    pub reply: Reply,
-    _charge: Option<CreditCharge>,
+    Stream { replies: Address<Delivery>, has_heartbeat: bool },
 }
 
 impl Waiter {
-    /// A waiter whose latency counts from `since`.
+    /// A waiter whose latency counts from `since`, and whose reply must pass the screen if there is one.
     pub fn new(
-        call: &Call,
+        (call, label): (&Call, Label),
         since: Instant,
-        connection: ConnectionId,
         charge: CreditCharge,
         reply_to: ReplyTo,
+        screen: Option<Box<Screen>>,
     ) -> Self {
         let has_submitted = matches!(call, Call::Submit(..));
-        Self { connection, since, has_submitted, charge, reply_to: Some(reply_to), screen: None }
+        Self { label, since, has_submitted, charge, reply_to: Some(reply_to), screen }
     }
 
-    /// The same, with a screen for its reply.
-    pub fn behind(self, screen: Option<Box<Screen>>) -> Self {
-        Self { screen, ..self }
+    /// Whether its stream takes receipts in groups, and this one needs no care of its own.
+    fn takes_in_group(&self, logged: &Request) -> bool {
+        matches!(self.reply_to, Some(ReplyTo::Stream { has_heartbeat: true, .. }))
+            && logged.credit_units() as usize <= self.charge.units()
+            && self.screen.as_ref().is_none_or(|screen| screen.shows(logged))
     }
 }
 
 impl ReplyTo {
-    fn send(self, read_at: Instant, mut reply: Reply, mut charge: Option<CreditCharge>) {
+    fn send(self, label: Label, read_at: Instant, mut reply: Reply, mut charge: Option<CreditCharge>) {
         match self {
             Self::Call(caller) => {
                 // The credit must be free by the time that the caller wakes.
                 drop(charge);
                 _ = caller.send(reply);
             }
-            Self::Stream { replies, label, .. } => {
+            Self::Stream { replies, .. } => {
                 if let Some(charge) = &mut charge {
                     fit_to_credit(&mut reply, charge);
                     charge.park();
                 }
-                replies.send(Labelled { label, read_at, reply, _charge: charge })
+                replies.send(Delivery::Reply(Box::new(Labelled { label, read_at, reply, _charge: charge })))
             }
         }
     }
@@ -130,6 +139,7 @@ pub struct Waiters {
     metrics: Arc<Metrics>,
     thread: u8,
     calls: u64,
+    /// Calls end in nearly the order of their numbers, so a tree misses the processor's caches far less than a hash table.
     waiting: BTreeMap<CallId, Waiter>,
     /// The calls that can time out, oldest first. Those that have been answered are skipped at the front.
     timeouts: VecDeque<CallId>,
@@ -144,7 +154,7 @@ impl Waiters {
     /// Forwards calls and routes replies until the replica stops. The credit that calls hold bounds both channels.
     pub async fn run(
         mut self,
-        mut calls: mpsc::UnboundedReceiver<(Call, Waiter)>,
+        mut calls: mpsc::UnboundedReceiver<Asked>,
         mut replies: mpsc::UnboundedReceiver<Replies>,
     ) {
         let mut alarm = std::pin::pin!(sleep_until(Instant::now()));
@@ -165,41 +175,83 @@ impl Waiters {
         }
     }
 
-    /// Gives each call a number, and wakes the replica once for the whole batch.
-    fn forward(&mut self, calls: impl Iterator<Item = (Call, Waiter)>) {
-        let mut inputs = Vec::with_capacity(calls.size_hint().1.unwrap_or(0));
-        for (call, waiter) in calls {
-            self.calls += 1;
-            // The count wraps, long after any call with the same number has ended.
-            let number = self.calls << u8::BITS | u64::from(self.thread);
-            let call_id = CallId(number << u16::BITS | u64::from(waiter.connection.credential as u16));
-            if !matches!(waiter.reply_to, Some(ReplyTo::Stream { has_heartbeat: true, .. })) {
-                self.timeouts.push_back(call_id);
+    /// Wakes the replica once for all these calls.
+    fn forward(&mut self, asked: impl Iterator<Item = Asked>) {
+        let (mut inputs, mut submissions) = (Vec::new(), Vec::new());
+        for Asked { connection, requests, others } in asked {
+            inputs.extend(
+                others.into_iter().map(|(call, waiter)| (self.add(connection, waiter), connection, call)),
+            );
+            if !requests.is_empty() {
+                let mut calls = Vec::with_capacity(requests.len());
+                calls.extend(
+                    requests.into_iter().map(|(request, waiter)| (self.add(connection, waiter), request)),
+                );
+                submissions.push(Submissions { connection, calls });
             }
-            inputs.push((call_id, waiter.connection, call));
-            self.waiting.insert(call_id, waiter);
         }
-        self.inbox.push(Input::Calls(inputs));
+        self.inbox.push(Input::Calls(inputs, submissions));
     }
 
-    fn deliver(&mut self, (time, replies): Replies) {
+    /// Gives a call its number.
+    fn add(&mut self, connection: ConnectionId, waiter: Waiter) -> CallId {
+        self.calls += 1;
+        // The count wraps, long after any call with the same number has ended.
+        let number = self.calls << u8::BITS | u64::from(self.thread);
+        let call_id = CallId(number << u16::BITS | u64::from(connection.credential as u16));
+        if !matches!(waiter.reply_to, Some(ReplyTo::Stream { has_heartbeat: true, .. })) {
+            self.timeouts.push_back(call_id);
+        }
+        self.waiting.insert(call_id, waiter);
+        call_id
+    }
+
+    fn deliver(&mut self, Replies { time, each, receipts }: Replies) {
         let now = Instant::now();
-        for (call_id, mut reply) in replies {
-            let Some(Waiter { since, has_submitted, charge, reply_to, screen, .. }) =
-                self.waiting.remove(&call_id)
-            else {
+        receipts.iter().for_each(|receipts| self.deliver_receipts(time, now, receipts));
+        for (call_id, reply) in each {
+            if let Some(waiter) = self.waiting.remove(&call_id) {
+                self.answer(time, now, waiter, reply);
+            }
+        }
+    }
+
+    fn deliver_receipts(&mut self, time: Time, now: Instant, receipts: &Receipts) {
+        let (mut groups, mut waits) = (Groups::new(receipts), Vec::<(Instant, u32)>::new());
+        for (nth, (&call_id, entry)) in receipts.calls().iter().zip(receipts.entries()).enumerate() {
+            if thread_of(call_id) != usize::from(self.thread) {
                 continue;
-            };
-            if screen.is_some_and(|screen| reply.answer.as_ref().is_ok_and(|it| !screen.lets_through(it))) {
-                reply.answer = Err(CallError::Forbidden);
             }
-            if let Err(error) = reply.answer {
-                charge.account().penalise(credit::now(), error.penalty_micros());
+            let Some(waiter) = self.waiting.remove(&call_id) else { continue };
+            let is_grouped = entry.request().is_some_and(|(logged, _)| waiter.takes_in_group(logged));
+            match waiter {
+                Waiter { label, since, charge, reply_to: Some(ReplyTo::Stream { replies, .. }), .. }
+                    if is_grouped =>
+                {
+                    groups.add(nth, replies, label.tag, since, charge);
+                    match waits.last_mut() {
+                        Some((latest, calls)) if *latest == since => *calls += 1,
+                        _ => waits.push((since, 1)),
+                    }
+                }
+                waiter => self.answer(time, now, waiter, receipts.reply(nth)),
             }
-            if let Some(reply_to) = reply_to {
-                self.metrics.replied(time, &reply, has_submitted.then(|| now - since));
-                reply_to.send(since, reply, Some(charge));
-            }
+        }
+        groups.finish();
+        self.metrics.waited(time, waits.into_iter().map(|(since, calls)| (now - since, calls)));
+    }
+
+    fn answer(&self, time: Time, now: Instant, waiter: Waiter, mut reply: Reply) {
+        let Waiter { label, since, has_submitted, charge, reply_to, screen } = waiter;
+        if screen.is_some_and(|screen| reply.answer.as_ref().is_ok_and(|it| !screen.lets_through(it))) {
+            reply.answer = Err(CallError::Forbidden);
+        }
+        if let Err(error) = reply.answer {
+            charge.account().penalise(credit::now(), error.penalty_micros());
+        }
+        if let Some(reply_to) = reply_to {
+            self.metrics.replied(time, &reply, has_submitted.then(|| now - since));
+            reply_to.send(label, since, reply, Some(charge));
         }
     }
 
@@ -213,7 +265,12 @@ impl Waiters {
                     return due;
                 }
                 let reply_to = waiter.reply_to.take().expect("a call times out once");
-                reply_to.send(waiter.since, self.metrics.refusal(self.metrics.why_pending()), None);
+                reply_to.send(
+                    waiter.label,
+                    waiter.since,
+                    self.metrics.refusal(self.metrics.why_pending()),
+                    None,
+                );
             }
             self.timeouts.pop_front();
         }
@@ -234,7 +291,7 @@ mod tests {
     use crate::runtime::mailbox::Mailbox;
 
     /// Sends a receipt for this request to a stream, and returns the end that the stream's caller does not read.
-    fn leave_unread(request: Request, charge: CreditCharge) -> Mailbox<Labelled> {
+    fn leave_unread(request: Request, charge: CreditCharge) -> Mailbox<Delivery> {
         let (epoch, position, time, zero) = (Epoch(1), Position(1), Time(0), Hash::ZERO);
         let head = LedgerHead { epoch, position, time, log_root: zero, state_root: zero, effects_hash: zero };
         let receipt = Receipt {
@@ -248,8 +305,9 @@ mod tests {
             commit_proof: CommitProof::Checkpoint(Arc::new(head)),
         };
         let reply = Reply { epoch, position, answer: Ok(Response::Receipt(receipt)) };
-        let (unread, label) = (Mailbox::default(), Label { tag: 0, account: AccountId(0) });
-        ReplyTo::Stream { replies: unread.address(), label, has_heartbeat: true }.send(
+        let unread = Mailbox::default();
+        ReplyTo::Stream { replies: unread.address(), has_heartbeat: true }.send(
+            Label::default(),
             Instant::now(),
             reply,
             Some(charge),
@@ -287,10 +345,10 @@ mod tests {
         let account = pools.accounts(&Groups::new(1)).of(Class::Writes).clone();
         let charges: Vec<_> = (0..account.credit(credit::now())).map(|_| account.charge(1)).collect();
         let unread: Vec<_> = charges.into_iter().map(|charge| leave_unread(long.clone(), charge)).collect();
-        let replies = unread
-            .iter()
-            .map(|stream| poll_fn(|context| stream.poll_take(context)).now_or_never().unwrap().reply);
-        let receipts = replies.filter(|reply| reply.answer.is_ok()).count() as u32;
+        let replies =
+            unread.iter().map(|stream| poll_fn(|context| stream.poll_take(context)).now_or_never().unwrap());
+        let receipts =
+            replies.filter(|it| matches!(it, Delivery::Reply(it) if it.reply.answer.is_ok())).count() as u32;
         assert!((1..=1 + 1000 / long.credit_units()).contains(&receipts), "{receipts}");
     }
 

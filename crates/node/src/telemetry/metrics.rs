@@ -17,6 +17,7 @@ use crate::api::codes::{code_of, outcome_name};
 use crate::telemetry::disks::DiskMetrics;
 use crate::telemetry::series::RecentSeries;
 use crate::telemetry::tally::Tally;
+use crate::telemetry::waits::Waits;
 
 type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 
@@ -41,7 +42,7 @@ pub struct Metrics {
     pub over_quota: Counter,
     tally: Mutex<Tally>,
     disks: DiskMetrics,
-    waits: Histogram,
+    waits: Mutex<Waits>,
     turns: Histogram,
     problems: Labelled,
     milestones: Labelled,
@@ -64,7 +65,7 @@ impl Metrics {
             over_quota: Counter::default(),
             tally: Mutex::default(),
             disks,
-            waits: Histogram::new(exponential_buckets(0.005, 2.0, 12)),
+            waits: Mutex::default(),
             turns: Histogram::new(exponential_buckets(0.000_25, 4.0, 7)),
             problems: Labelled::default(),
             milestones: Labelled::default(),
@@ -133,11 +134,17 @@ impl Metrics {
         self.position.fetch_max(reply.position.0, Relaxed);
         match (&reply.answer, wait) {
             (Err(error), _) => self.refused(*error),
-            (Ok(_), Some(wait)) => {
-                self.waits.observe(wait.as_secs_f64());
-                self.series.lock().waited(now, wait);
-            }
+            (Ok(_), Some(wait)) => self.waited(now, [(wait, 1)]),
             (Ok(_), None) => {}
+        }
+    }
+
+    /// Counts submissions that have got their receipts: each latency, and how many had it.
+    pub fn waited(&self, now: Time, waits: impl IntoIterator<Item = (Duration, u32)>) {
+        let (mut all, mut series) = (self.waits.lock(), self.series.lock());
+        for (wait, calls) in waits {
+            all.observe(wait, calls);
+            series.waited(now, wait, calls);
         }
     }
 
@@ -160,7 +167,7 @@ impl Metrics {
 
     /// Adds the counters to a scrape's registry.
     pub fn register(&self, registry: &mut Registry) {
-        registry.register("wait_seconds", "From taking a request to its receipt", self.waits.clone());
+        registry.register("wait_seconds", "From taking a request to its receipt", self.waits.lock().clone());
         registry.register("turn_seconds", "One turn of the replica's thread", self.turns.clone());
         registry.register("problems", "Calls that got a problem for an answer", self.problems.clone());
         registry.register("milestones", "Steps of the protocol", self.milestones.clone());

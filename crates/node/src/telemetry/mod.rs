@@ -13,3 +13,4 @@ pub mod series;
 pub mod stalls;
 pub mod succession;
 pub mod tally;
+mod waits;

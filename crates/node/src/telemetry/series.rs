@@ -44,11 +44,11 @@ impl RecentSeries {
         second.transfers += transfers;
     }
 
-    /// Records the latency of a submission.
-    pub fn waited(&mut self, now: Time, wait: Duration) {
+    /// Records the latency of so many submissions.
+    pub fn waited(&mut self, now: Time, wait: Duration, calls: u32) {
         let step = ((wait.as_secs_f64() * 1e3).log2() * STEPS_PER_DOUBLING).ceil() as usize;
         if !self.seconds.is_empty() {
-            self.second(now).waits[step.min(STEPS - 1)] += 1;
+            self.second(now).waits[step.min(STEPS - 1)] += calls;
         }
     }
 
@@ -97,8 +97,8 @@ mod tests {
             series.committed(at(second), Epoch(1), 3);
             series.committed(at(second), Epoch(1), 4);
         }
-        for millis in [16; 98].into_iter().chain([512; 2]) {
-            series.waited(at(1000), Duration::from_millis(millis));
+        for (millis, calls) in [(16, 98), (512, 2)] {
+            series.waited(at(1000), Duration::from_millis(millis), calls);
         }
         let samples = series.samples();
         assert_eq!(

@@ -1,6 +1,6 @@
 //! A stream of batches is told its credit, and is not read beyond it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -50,6 +50,55 @@ async fn receipts_share_their_certificates_and_proofs() {
         }
     }
     assert!(bytes < 1000 * 250, "{bytes}");
+}
+
+#[tokio::test]
+async fn each_call_of_a_mixed_message_gets_its_own_answer_once_on_each_stream_of_a_connection() {
+    let solo = Solo::ready();
+    let (settled, long) = (solo.transfer(0, 1), solo.batch(3, 1, 100));
+    assert_eq!(solo.submit(settled.bytes()).0, 200);
+    let mut forged = solo.transfer(4, 1).bytes().to_vec();
+    forged[70] ^= 1;
+    let bytes = |request: &epochal_protocol::Request| request.bytes().to_vec();
+    let (fresh, last) = (solo.transfer(1, 1), solo.transfer(2, 1));
+    let cases = [
+        (bytes(&fresh), Ok(fresh.clone())),
+        (bytes(&settled), Ok(settled)),
+        (forged, Err(Code::BadSignature)),
+        (bytes(&fresh), Ok(fresh)),
+        (bytes(&solo.transfer(1 << 30, 1)), Err(Code::BeyondWindow)),
+        (bytes(&long), Ok(long.clone())),
+        (bytes(&solo.transfer(3, 1)), Ok(long)),
+        (vec![1; 200], Err(Code::Malformed)),
+        (bytes(&last), Ok(last)),
+    ];
+    let api = LedgerClient::connect(format!("http://{}", solo.config.api_listen)).await.unwrap();
+    let answers_from = async |first: u64| {
+        let call = |(tag, (request, _)): (u64, &(Vec<u8>, _))| SubmitRequest {
+            request: request.clone().into(),
+            tag,
+            ..SubmitRequest::default()
+        };
+        let batch = SubmitBatch { calls: (first..).zip(&cases).map(call).collect() };
+        let mut responses = api.clone().submit_batches(stream::iter([batch])).await.unwrap().into_inner();
+        let mut answers = BTreeMap::new();
+        while let Some(response) = responses.message().await.unwrap() {
+            for refusal in response.refusals {
+                assert!(answers.insert(refusal.tag, Err(refusal.problem.unwrap().code())).is_none());
+            }
+            for group in response.groups {
+                let commit_proof: CommitProof = codec::decode(&group.commit_proof).unwrap();
+                let runs =
+                    Vec::from_iter(group.runs.iter().map(|run| codec::decode::<ProvedEntries>(run).unwrap()));
+                runs.iter().for_each(|run| run.verify(commit_proof.ledger_head().unwrap()).unwrap());
+                for (entry, tag) in runs.iter().flat_map(|run| &run.entries).zip(group.tags) {
+                    assert!(answers.insert(tag, Ok(entry.request().unwrap().0.clone())).is_none());
+                }
+            }
+        }
+        assert_eq!(answers, (first..).zip(cases.iter().map(|(_, answer)| answer.clone())).collect());
+    };
+    join_all([0, 100].map(answers_from)).await;
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use epochal_client::{Client, Network, Options};
 use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
 use epochal_node::{Config, CosignerHome, Home, Machine, Statements};
 use epochal_protocol::*;
-use epochal_replica::{Action, Call, Event, Replica};
+use epochal_replica::{Action, Event, Replica};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
@@ -269,11 +269,11 @@ struct Haltable {
 }
 
 impl Machine for Haltable {
-    fn handle(&mut self, now: Time, event: Event) {
-        match &event {
-            Event::Call { call: Call::Submit(request), .. } if request.id().sequence.0 == CENSORED => {}
-            _ => self.replica.handle(now, event),
+    fn handle(&mut self, now: Time, mut event: Event) {
+        if let Event::Submissions(batch) = &mut event {
+            batch.calls.retain(|(_, request)| request.id().sequence.0 != CENSORED);
         }
+        self.replica.handle(now, event);
     }
 
     fn advance(&mut self, now: Time) -> Vec<Action> {

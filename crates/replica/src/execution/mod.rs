@@ -23,4 +23,4 @@ pub use command::{Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched,
 pub use executor::Executor;
 pub(crate) use handle::ExecutorHandle;
 pub(crate) use lag::Lag;
-pub(crate) use receipts::ReceiptBatch;
+pub use receipts::Receipts;

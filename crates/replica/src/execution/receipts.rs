@@ -1,57 +1,88 @@
 //! Receipts for entries that have just committed, made from memory.
+//!
+//! The replica only finds who waits for each entry. The shell builds the proofs, on its own threads, since it alone knows
+//! which neighbours in the log go to the same stream and can share one.
+
+use std::ops::Range;
 
 use epochal_ledger::Execution;
 use epochal_protocol::log_tree::{NewNodes, RangeProof};
-use epochal_protocol::{BlockId, CommitProof, Entry, Receipt, RequestId};
+use epochal_protocol::{CommitProof, Entry, LedgerHead, Receipt, RequestId};
 
-use crate::CallId;
-
-/// Up to this many proofs take a quarter of a millisecond, which is less than they might wait for a worker.
-const SMALL_BATCH: usize = 128;
+use crate::{CallId, Reply, Response};
 
 /// The entries of one commit that calls are waiting on, with all that is needed to prove them on any thread.
 #[derive(Debug)]
-pub(crate) struct ReceiptBatch {
-    awaited: Vec<(CallId, Entry)>,
+pub struct Receipts {
+    calls: Vec<CallId>,
+    /// The entry of each call.
+    entries: Vec<Entry>,
     new_nodes: Vec<NewNodes>,
     commit_proof: CommitProof,
 }
 
-impl ReceiptBatch {
+impl Receipts {
     /// Finds the calls that wait on these entries, if any do. The proof is the one that committed the last of them.
-    pub fn gather(
-        executions: &[(Option<BlockId>, Execution)],
+    pub(crate) fn gather<'a, C: Iterator<Item = CallId>>(
+        executions: impl Iterator<Item = &'a Execution> + Clone,
         commit_proof: &CommitProof,
-        mut waiting_on: impl FnMut(RequestId) -> Vec<CallId>,
+        mut waiting_on: impl FnMut(RequestId) -> C,
     ) -> Option<Self> {
-        let mut awaited = Vec::new();
-        for entry in executions.iter().flat_map(|(_, execution)| &execution.entries) {
+        let (mut calls, mut entries) = (Vec::new(), Vec::new());
+        for entry in executions.clone().flat_map(|execution| execution.entries.iter()) {
             let Some((request, _)) = entry.request() else { continue };
-            awaited.extend(waiting_on(request.id()).into_iter().map(|call_id| (call_id, entry.clone())));
+            for call_id in waiting_on(request.id()) {
+                calls.push(call_id);
+                entries.push(entry.clone());
+            }
         }
-        if awaited.is_empty() {
+        if calls.is_empty() {
             return None;
         }
-        let new_nodes = executions.iter().map(|(_, execution)| execution.new_nodes.clone()).collect();
-        Some(Self { awaited, new_nodes, commit_proof: commit_proof.clone() })
+        let new_nodes = executions.map(|execution| execution.new_nodes.clone()).collect();
+        Some(Self { calls, entries, new_nodes, commit_proof: commit_proof.clone() })
     }
 
-    /// Whether its proofs should be made on a worker, so that no vote waits for them.
-    pub fn is_large(&self) -> bool {
-        self.awaited.len() > SMALL_BATCH
+    /// The calls, in the order of the log.
+    pub fn calls(&self) -> &[CallId] {
+        &self.calls
     }
 
-    /// A receipt for each call.
-    pub fn prove(self) -> Vec<(CallId, Receipt)> {
-        let leaves = self.new_nodes.last().expect("there is an entry").after().leaves();
+    /// The entry of each. Its request shares the buffer of a whole block, so whoever keeps one must copy it.
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    /// What makes them all final.
+    pub fn commit_proof(&self) -> &CommitProof {
+        &self.commit_proof
+    }
+
+    /// The ledger head under which they are proved.
+    pub fn head(&self) -> &LedgerHead {
+        self.commit_proof.ledger_head().expect("a commit proof commits")
+    }
+
+    /// The proof of a run of the [entries](Self::entries).
+    ///
+    /// # Panics
+    /// Unless their positions are consecutive.
+    pub fn prove(&self, run: Range<usize>) -> RangeProof {
+        let leaves = self.entries[run.start].position.0 - 1..self.entries[run.end - 1].position.0;
+        assert_eq!(leaves.end - leaves.start, run.len() as u64, "a run has no gap");
         let subtree = |subtree| self.new_nodes.iter().find_map(|nodes| nodes.get(subtree)).ok_or(());
-        let prove = |(call_id, entry): (CallId, Entry)| {
-            let leaf = entry.position.0 - 1;
-            let proof = RangeProof::build(leaf..leaf + 1, leaves, subtree).expect(
-                "between them, the executions know every subtree that a proof of their entries needs",
-            );
-            (call_id, Receipt { entry, proof, commit_proof: self.commit_proof.clone() })
-        };
-        self.awaited.into_iter().map(prove).collect()
+        RangeProof::build(leaves, self.head().position.0, subtree)
+            .expect("between them, the executions know every subtree that a proof of their entries needs")
+    }
+
+    /// The reply to one of the calls, with a proof of its own.
+    pub fn reply(&self, nth: usize) -> Reply {
+        let (entry, commit_proof) = (self.entries[nth].clone(), self.commit_proof.clone());
+        let receipt = Receipt { entry, proof: self.prove(nth..nth + 1), commit_proof };
+        Reply {
+            epoch: self.head().epoch,
+            position: self.head().position,
+            answer: Ok(Response::Receipt(receipt)),
+        }
     }
 }

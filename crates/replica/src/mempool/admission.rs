@@ -6,32 +6,37 @@
 //! shell bounds their number, by the credit that is announced here.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use epochal_flow::Queue;
-use epochal_protocol::{Entry, Payload, Position, Request, RequestId, Time, Verified};
+use epochal_flow::Bypass;
+use epochal_protocol::{Entry, Position, Request, RequestId, Time, Verified};
 
-use super::pool::{OVERDUE, Pool, units};
+use super::forward::Forward;
+use super::pool::{OVERDUE, Pool};
 use super::window::{Placed, Window};
 use crate::bottleneck::Limit;
 use crate::call::ByConnection;
 use crate::job::{Checker, Work};
 use crate::limits::fraction;
 use crate::outbox::Outbox;
-use crate::{Action, CallId, ConnectionId, Credit, Message, limits};
+use crate::{Action, CallId, ConnectionId, Credit, Submissions, limits};
 
 /// The time between two searches for requests that are overdue.
 const REVIEW_PERIOD: Duration = fraction(OVERDUE, 1, 3);
-/// Jobs of signature checks at once. With a second, the workers do not idle while the first one's result is handled.
-const MAX_JOBS: usize = 2;
+/// Jobs of signature checks at once. With a second, the workers do not idle while the first one's result is handled. There are
+/// more only while this node's requests get into blocks fast enough to need them, so a flood that is refused gets no more.
+const JOBS: RangeInclusive<usize> = 2..=12;
+/// One job at a time checks about twice this many in the time that a window stands for, on the slowest processors.
+const WINDOW_PER_JOB: usize = 16 << 10;
 
 /// The local mempool.
 #[derive(Debug, Default)]
 pub(crate) struct Mempool {
-    unchecked: ByConnection<VecDeque<(Unchecked, Request)>>,
+    unchecked: Bypass<ByConnection<VecDeque<Unchecked>>>,
     unchecked_units: usize,
     /// Whose requests are in each job that is running, and how many units they take.
-    checking: BTreeMap<u64, (Vec<Unchecked>, usize)>,
+    checking: BTreeMap<u64, (Vec<Waiting>, usize)>,
     jobs_begun: u64,
     next_check: Time,
     pool: Pool,
@@ -43,9 +48,17 @@ pub(crate) struct Mempool {
     reviews_all: bool,
 }
 
-/// A call whose request has yet to have its signature checked.
+/// Requests that have yet to have their signatures checked.
+#[derive(Debug)]
+struct Unchecked {
+    batch: Submissions,
+    units: usize,
+    judged_at: Position,
+}
+
+/// A call whose request is having its signature checked.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Unchecked {
+pub(crate) struct Waiting {
     pub call_id: CallId,
     pub connection: ConnectionId,
     /// Where the ledger stood when it was found that the request could get an entry.
@@ -89,30 +102,60 @@ impl Mempool {
         self.unchecked_units + checking + self.pool.unplaced()
     }
 
-    /// Takes a request that the ledger would not skip. A resend costs no second signature check.
-    pub fn submit(&mut self, call: Unchecked, request: Request) {
-        if self.pool.holds(&request) {
-            return self.pool.join(request.id(), call.call_id, call.connection);
+    /// Takes those of the requests that the ledger, as of `judged_at`, finds `eligible`, and gives the others to `otherwise`. A
+    /// resend costs no second signature check. Returns how many it took.
+    pub fn submit(
+        &mut self,
+        mut batch: Submissions,
+        judged_at: Position,
+        mut eligible: impl FnMut(&Request) -> bool,
+        mut otherwise: impl FnMut(CallId, &Request),
+    ) -> usize {
+        let (given, connection, mut joined) = (batch.calls.len(), batch.connection, 0);
+        batch.calls.retain(|(call_id, request)| {
+            if !eligible(request) {
+                otherwise(*call_id, request);
+            } else if self.pool.holds(request) {
+                self.pool.join(request.id(), *call_id, connection);
+                joined += 1;
+            } else {
+                return true;
+            }
+            false
+        });
+        // What is left must not keep the buffer of the whole batch, for which it has no credit.
+        if batch.calls.len() < given {
+            batch.calls = batch.calls.iter().map(|(call_id, request)| (*call_id, request.copy())).collect();
         }
-        self.unchecked_units += units(&request);
-        self.unchecked.push(call.connection.path(()), (call, request));
+        let (left, units) = (batch.calls.len(), batch.units());
+        if left > 0 {
+            self.unchecked_units += units;
+            self.unchecked.push(connection.path(()), Unchecked { batch, units, judged_at });
+        }
+        joined + left
     }
 
     /// Has batches of signatures checked. Gathering for a fraction of the time between blocks makes the checks cheaper,
     /// and the messages to the leader fewer.
     pub fn check_signatures(&mut self, now: Time, pace: Duration, out: &mut Outbox) {
-        while self.unchecked_units > 0 && self.checking.len() < MAX_JOBS {
+        let most_jobs = (self.announced.window / WINDOW_PER_JOB).clamp(*JOBS.start(), *JOBS.end());
+        while self.unchecked_units > 0 && self.checking.len() < most_jobs {
             let is_full = self.unchecked_units >= limits::CHECK_BATCH;
             if !(is_full || (self.checking.is_empty() && out.poll(self.next_check))) {
                 return;
             }
-            let (mut calls, mut requests, mut taken) = (Vec::new(), Vec::new(), 0);
+            let expected = self.unchecked_units.min(2 * limits::CHECK_BATCH);
+            let (mut calls, mut requests) = (Vec::with_capacity(expected), Vec::with_capacity(expected));
+            let (takes_all, mut taken) = (self.unchecked_units <= limits::CHECK_BATCH, 0);
             while taken < limits::CHECK_BATCH
-                && let Some(((call, request), cost)) = self.unchecked.pop(|(_, request)| units(request))
+                && let Some(Unchecked { batch, units, judged_at }) =
+                    self.unchecked.pop(takes_all, |it| it.units)
             {
-                calls.push(call);
-                requests.push(request);
-                taken += cost;
+                for (call_id, request) in batch.calls {
+                    calls.push(Waiting { call_id, connection: batch.connection, judged_at });
+                    requests.push(request);
+                }
+                taken += units;
             }
             assert!(taken > 0, "the count of unchecked units follows the queue");
             self.unchecked_units -= taken;
@@ -124,12 +167,12 @@ impl Mempool {
     }
 
     /// The calls whose requests a job has checked, in its order. Each must be [held](Self::hold) or answered.
-    pub fn take_checked(&mut self, job: u64) -> Vec<Unchecked> {
+    pub fn take_checked(&mut self, job: u64) -> Vec<Waiting> {
         self.checking.remove(&job).expect("a job ends once").0
     }
 
     /// Holds a request until it has an entry.
-    pub fn hold(&mut self, call: Unchecked, request: Verified<Request>) {
+    pub fn hold(&mut self, call: Waiting, request: Verified<Request>) {
         self.pool.insert(request, call.call_id, call.connection);
     }
 
@@ -158,7 +201,7 @@ impl Mempool {
     }
 
     /// Lets a request go, and returns the calls that waited on it.
-    pub fn remove(&mut self, id: RequestId) -> Vec<CallId> {
+    pub fn remove(&mut self, id: RequestId) -> impl Iterator<Item = CallId> + use<> {
         self.pool.remove(id)
     }
 
@@ -176,12 +219,16 @@ impl Mempool {
         is_live: bool,
         out: &mut Outbox,
     ) -> Vec<Request> {
-        if out.poll_every(REVIEW_PERIOD, &mut self.next_review) && is_live {
-            let seen_until = Time(now.0.saturating_sub(lag.as_micros() as u64));
-            self.pool.fill_list(seen_until);
-            return self.pool.review(seen_until, std::mem::take(&mut self.reviews_all));
+        if !out.poll_every(REVIEW_PERIOD, &mut self.next_review) {
+            return Vec::new();
         }
-        Vec::new()
+        self.pool.sweep();
+        if !is_live {
+            return Vec::new();
+        }
+        let seen_until = Time(now.0.saturating_sub(lag.as_micros() as u64));
+        self.pool.fill_list(seen_until);
+        self.pool.review(seen_until, std::mem::take(&mut self.reviews_all))
     }
 
     /// The few requests that every validator should keep, since they are long overdue.
@@ -204,8 +251,8 @@ impl Mempool {
         }
     }
 
-    /// The messages to send to the leader. `scale` is as for the window.
-    pub fn take_forwards(&mut self, now: Time, seats: usize, scale: impl Fn(usize) -> usize) -> Vec<Message> {
+    /// What to send to the leader. `scale` is as for the window.
+    pub fn take_forwards(&mut self, now: Time, seats: usize, scale: impl Fn(usize) -> usize) -> Vec<Forward> {
         let window = self.window.size(seats, scale);
         let mut messages = Vec::new();
         loop {
@@ -220,8 +267,7 @@ impl Mempool {
                 self.is_window_full = self.pool.has_queued();
                 return messages;
             }
-            let requests = Payload::new(&batch);
-            messages.push(Message::Forward { requests, light });
+            messages.push(Forward { requests: batch, light });
         }
     }
 }
@@ -234,20 +280,25 @@ mod tests {
     use crate::mempool::proposal_queue::tests::transfers;
     use crate::testing::{Fixture, millis};
 
-    fn call(id: u64, credential: u32) -> Unchecked {
+    /// Submits so many copies of a request together. Returns how many the mempool took.
+    fn submit(mempool: &mut Mempool, (id, credential): (u64, u32), request: &Request, count: usize) -> usize {
         let connection = ConnectionId { credential, number: 0 };
-        Unchecked { call_id: CallId(id), connection, judged_at: Position(0) }
+        let batch = Submissions { connection, calls: vec![(CallId(id), request.clone()); count] };
+        mempool.submit(batch, Position(0), |_| true, |_, _| unreachable!("all are eligible"))
     }
 
     #[test]
     fn a_flood_has_few_jobs_at_once_and_another_credential_is_in_the_first() {
-        let (Fixture { cx, mut out, .. }, mut mempool) = (Fixture::new(), Mempool::default());
-        let request = transfers(0, 0..1, 1).remove(0);
-        (0..5 * limits::CHECK_BATCH).for_each(|_| mempool.submit(call(0, 0), request.clone()));
-        mempool.submit(call(1, 1), request);
-        mempool.check_signatures(cx.now, millis(10), &mut out);
-        assert_eq!(out.take_actions().len(), MAX_JOBS);
-        assert!(mempool.take_checked(1).iter().any(|call| call.call_id == CallId(1)));
+        for together in [1, 500] {
+            let (Fixture { cx, mut out, .. }, mut mempool) = (Fixture::new(), Mempool::default());
+            let request = transfers(0, 0..1, 1).remove(0);
+            (0..5 * limits::CHECK_BATCH / together)
+                .for_each(|_| _ = submit(&mut mempool, (0, 0), &request, together));
+            submit(&mut mempool, (1, 1), &request, 1);
+            mempool.check_signatures(cx.now, millis(10), &mut out);
+            assert_eq!(out.take_actions().len(), *JOBS.start());
+            assert!(mempool.take_checked(1).iter().any(|call| call.call_id == CallId(1)));
+        }
     }
 
     #[test]
@@ -255,12 +306,29 @@ mod tests {
         let (Fixture { cx, mut out, .. }, mut mempool) = (Fixture::new(), Mempool::default());
         let requests = transfers(0, 0..1, 1);
         let verified = Request::verify_each(requests.clone(), NetworkId::ZERO, &mut out.rng).remove(0);
-        mempool.hold(call(0, 0), verified.unwrap());
-        mempool.submit(call(1, 1), requests[0].clone());
+        let first =
+            Waiting { call_id: CallId(0), connection: ConnectionId::default(), judged_at: Position(0) };
+        mempool.hold(first, verified.unwrap());
+        assert_eq!(submit(&mut mempool, (1, 1), &requests[0], 1), 1);
         mempool.check_signatures(cx.now, millis(10), &mut out);
         assert!(out.take_actions().is_empty());
-        assert_eq!(mempool.remove(requests[0].id()), [CallId(0), CallId(1)]);
+        assert!(mempool.remove(requests[0].id()).eq([CallId(0), CallId(1)]));
         assert!(mempool.is_empty());
+    }
+
+    #[test]
+    fn the_one_eligible_request_of_a_batch_goes_on_without_the_others_or_their_buffer() {
+        let (Fixture { cx, mut out, .. }, mut mempool) = (Fixture::new(), Mempool::default());
+        let requests = Request::copy_all(&transfers(0, 0..3, 1));
+        let (neighbour, mut others) = (requests[0].clone(), Vec::new());
+        let batch = Submissions {
+            connection: ConnectionId::default(),
+            calls: (0..).map(CallId).zip(requests).collect(),
+        };
+        mempool.submit(batch, Position(0), |request| request.id().sequence.0 == 1, |id, _| others.push(id));
+        assert!(others == [CallId(0), CallId(2)] && neighbour.bytes().is_unique());
+        mempool.check_signatures(cx.now, millis(10), &mut out);
+        assert!(mempool.take_checked(1).iter().map(|call| call.call_id).eq([CallId(1)]));
     }
 
     #[test]

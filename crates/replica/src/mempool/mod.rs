@@ -5,7 +5,9 @@
 //! What is overdue also goes to every validator, a few requests at a time, and [that](overdue) is what progress rests on.
 
 mod admission;
+mod forward;
 mod forwarder;
+mod intake;
 mod name;
 pub(crate) mod overdue;
 mod pool;
@@ -13,6 +15,7 @@ pub(crate) mod proposal_queue;
 mod requests;
 mod window;
 
+pub(crate) use forward::Forward;
 pub(crate) use forwarder::Leader;
 pub(crate) use proposal_queue::{BatchCheck, CheckedBatch};
 pub(crate) use requests::{Refusal, Requests, Route};

@@ -6,29 +6,39 @@
 use std::time::Duration;
 
 use epochal_ledger::{Execution, Skip};
+use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::{
-    BlockId, CommitProof, Invalid, Payload, PublicKey, Receipt, Request, RequestId, Sender, Time, Verified,
+    BlockId, CommitProof, Invalid, Payload, PublicKey, Request, RequestId, Sender, Time, Verified,
 };
 
-use super::admission::{Mempool, Unchecked};
+use super::admission::{Mempool, Waiting};
+use super::forward::Forward;
 use super::forwarder::{Forwarder, Leader};
+use super::intake::Intake;
 use super::overdue::{OverdueRequests, OverdueSender};
 use super::proposal_queue::{CheckedBatch, ProposalQueue};
 use super::window::Placed;
 use crate::bottleneck::Limit;
 use crate::context::Context;
-use crate::execution::{ExecutorHandle, ReceiptBatch};
+use crate::execution::{ExecutorHandle, Receipts};
 use crate::job::{Checker, Work};
 use crate::ordering::Supply;
 use crate::outbox::Outbox;
 use crate::peers::{Flow, FlowKey};
-use crate::{CallError, CallId, ConnectionId, Message};
+use crate::{Action, CallError, CallId, ConnectionId, Message, Submissions};
+
+/// So many requests take a tenth of a millisecond to encode, which is less than they might wait for a worker.
+const ENCODED_IN_PLACE: usize = 256;
 
 /// Owns every request that this node has taken and that has no entry yet.
 #[derive(Default)]
 pub(crate) struct Requests {
+    intake: Intake,
     mempool: Mempool,
     forwarder: Forwarder,
+    /// The ticket of the job that is encoding requests, and where they are to go. Later ones wait for it.
+    encoding: Option<(u64, Route)>,
+    tickets: u64,
     proposal_queue: ProposalQueue,
     overdue_sender: OverdueSender,
     overdue: OverdueRequests,
@@ -64,7 +74,40 @@ impl Requests {
 
     // ---- Admission: from a client's call into the mempool ----
 
-    /// The cheap checks come first, so that a resend or a stranger costs no signature check.
+    pub fn on_submissions(&mut self, batch: Submissions) {
+        self.intake.push(batch);
+    }
+
+    /// Takes up a step's worth of submissions. The cheap checks come first, so that a resend or a stranger costs no signature
+    /// check. It returns those that are not plainly eligible, and all if there is no `executor` to ask. Each of those must
+    /// be [submitted](Self::submit) alone, or answered.
+    #[must_use]
+    pub fn admit(
+        &mut self,
+        mut executor: Option<&mut ExecutorHandle>,
+        out: &mut Outbox,
+    ) -> Vec<(CallId, ConnectionId, Request)> {
+        let judged_at = executor.as_ref().map(|executor| executor.position()).unwrap_or_default();
+        let (mut others, mut batches, mut requests) = (Vec::new(), 0, 0);
+        for batch in self.intake.take(out) {
+            let eligible = |request: &Request| {
+                !matches!(request.id().sender, Sender::Node(_))
+                    && executor.as_mut().and_then(|executor| executor.directory().is_eligible(request))
+                        == Some(true)
+            };
+            let connection = batch.connection;
+            let set_apart = |call_id, request: &Request| others.push((call_id, connection, request.copy()));
+            let taken = self.mempool.submit(batch, judged_at, eligible, set_apart);
+            (batches, requests) = (batches + taken.min(1), requests + taken);
+        }
+        if batches > 0 {
+            meter::note(Usage::AdmitCalls(batches));
+            meter::note(Usage::AdmitBatched(requests - batches));
+        }
+        others
+    }
+
+    /// Takes one request, or says why not.
     pub fn submit(
         &mut self,
         call_id: CallId,
@@ -80,7 +123,8 @@ impl Requests {
             return Err(Refusal::Skipped { call_id, connection, id: request.id(), skip });
         }
         let judged_at = executor.map(|executor| executor.position()).unwrap_or_default();
-        self.mempool.submit(Unchecked { call_id, connection, judged_at }, request);
+        let alone = Submissions { connection, calls: vec![(call_id, request)] };
+        self.mempool.submit(alone, judged_at, |_| true, |_, _| ());
         Ok(())
     }
 
@@ -118,7 +162,7 @@ impl Requests {
         let position = executor.as_ref().map(|executor| executor.position()).unwrap_or_default();
         let mut refusals = Vec::new();
         for (call, request) in self.mempool.take_checked(job).into_iter().zip(checked) {
-            let Unchecked { call_id, connection, judged_at } = call;
+            let Waiting { call_id, connection, judged_at } = call;
             let Ok(request) = request else {
                 refusals.push(Refusal::Bad(call_id, CallError::BadSignature));
                 continue;
@@ -152,7 +196,7 @@ impl Requests {
             // These calls have had their turn, so what is left to do for them is the node's own work.
             let (connection, id) = (ConnectionId::default(), request.id());
             let refuse = |call_id| Refusal::Skipped { call_id, connection, id, skip };
-            refusals.extend(self.mempool.remove(id).into_iter().map(refuse));
+            refusals.extend(self.mempool.remove(id).map(refuse));
         }
         refusals
     }
@@ -173,15 +217,41 @@ impl Requests {
         let leader = self.forwarder.steady(best.leader, cx.now);
         if self.forwarder.follow(leader) {
             self.mempool.requeue_forwarded();
-        } else if !out.poll(self.forwarder.next_forward()) {
+            self.encoding = None;
+        } else if self.encoding.is_some() || !out.poll(self.forwarder.next_forward()) {
             return Vec::new();
         }
-        let mut own = Vec::new();
-        for message in self.mempool.take_forwards(cx.now, cx.seats(), scale) {
-            own.extend(self.send_forward(cx, Route { leader, ..best }, message, out));
+        let (route, batches) =
+            (Route { leader, ..best }, self.mempool.take_forwards(cx.now, cx.seats(), scale));
+        if !batches.is_empty() {
             self.forwarder.on_forwarded(cx, pace);
         }
-        own
+        if batches.iter().map(|batch| batch.requests.len()).sum::<usize>() > ENCODED_IN_PLACE {
+            self.tickets += 1;
+            self.encoding = Some((self.tickets, route));
+            out.work(Work::Forwards(self.tickets, batches));
+            return Vec::new();
+        }
+        batches
+            .iter()
+            .map(Forward::encode)
+            .filter_map(|message| self.send_forward(cx, route, message, out))
+            .collect()
+    }
+
+    /// Sends what a worker has encoded, unless the leader has changed meanwhile. Returns the messages that are for this node.
+    #[must_use]
+    pub fn on_encoded(
+        &mut self,
+        cx: &Context,
+        ticket: u64,
+        messages: Vec<Message>,
+        out: &mut Outbox,
+    ) -> Vec<Message> {
+        let Some((_, route)) = self.encoding.take_if(|(awaited, _)| *awaited == ticket) else {
+            return Vec::new();
+        };
+        messages.into_iter().filter_map(|message| self.send_forward(cx, route, message, out)).collect()
     }
 
     /// Sends a message along the route, and returns it if this node is on that.
@@ -328,21 +398,19 @@ impl Requests {
         self.mempool.on_replayed();
     }
 
-    /// Lets go of the requests that now have entries, and returns their receipts. Many are left to a worker instead.
+    /// Lets go of the requests that now have entries, and has their calls answered.
     pub fn on_committed(
         &mut self,
         executions: &[(Option<BlockId>, Execution)],
         commit_proof: &CommitProof,
         out: &mut Outbox,
-    ) -> Vec<(CallId, Receipt)> {
-        if !self.mempool.is_empty() {
-            match ReceiptBatch::gather(executions, commit_proof, |id| self.mempool.remove(id)) {
-                Some(batch) if batch.is_large() => out.work(Work::Receipts(batch)),
-                Some(batch) => return batch.prove(),
-                None => {}
-            }
+    ) {
+        let executions = executions.iter().map(|(_, execution)| execution);
+        if !self.mempool.is_empty()
+            && let Some(receipts) = Receipts::gather(executions, commit_proof, |id| self.mempool.remove(id))
+        {
+            out.push(Action::Receipts(receipts));
         }
-        Vec::new()
     }
 
     // ---- Questions. They change nothing. ----
@@ -449,6 +517,35 @@ mod tests {
             [&[1][..], &[], &[2, 3], &[3, 0]].map(|seats| seats.iter().copied().map(node).collect());
         assert_eq!(sent, expected);
         assert_eq!(requests.held(), 1);
+    }
+
+    #[test]
+    fn many_requests_are_encoded_by_a_worker_and_go_only_to_whoever_still_leads_then() {
+        let (mut fixture, mut requests) = (Fixture::new(), Requests::new(0));
+        let many = transfers(0, 0..ENCODED_IN_PLACE as u64 + 1, 1);
+        for request in Request::verify_each(many.clone(), NetworkId::ZERO, &mut fixture.out.rng) {
+            let call =
+                Waiting { call_id: CallId(0), connection: Default::default(), judged_at: Default::default() };
+            requests.mempool.hold(call, request.unwrap());
+        }
+        for seat in [1, 1, 2] {
+            let leader = Leader { epoch: fixture.cx.epoch(), view: View(seat.into()), key: node(seat) };
+            let route = Route { leader, successor: None };
+            assert!(
+                requests.forward(&fixture.cx, route, millis(10), |full| full, &mut fixture.out).is_empty()
+            );
+        }
+        for action in fixture.out.take_actions() {
+            let Action::Work(job) = action else { panic!("{action:?} before any worker has ended") };
+            let crate::job::Finding::Forwards(ticket, messages) = job.run().finding else {
+                panic!("another job")
+            };
+            assert!(requests.on_encoded(&fixture.cx, ticket, messages, &mut fixture.out).is_empty());
+        }
+        let [(to, Message::Forward { requests: sent, .. })] = &fixture.sent()[..] else {
+            panic!("not one message")
+        };
+        assert_eq!((to, sent.requests()), (&BTreeSet::from([node(2)]), &many[..]));
     }
 
     #[test]

@@ -13,5 +13,5 @@ pub(crate) use epoch_gate::EpochGate;
 pub(crate) use gate::{Gate, GateInputs, GateKeeper};
 pub(crate) use inquiry::Inquiry;
 pub(crate) use read_index::{Coverage, ReadIndex};
-pub(crate) use reads::{OpenCall, Reads, Routed};
+pub(crate) use reads::{OpenCall, Reads, Routed, takes_requests};
 pub(crate) use trail::Trail;

@@ -103,6 +103,11 @@ fn current_proof(cx: &Context, executor: &ExecutorHandle) -> Option<CommitProof>
     (head.epoch == cx.epoch() || *head == cx.initial_head()).then(|| proof.clone())
 }
 
+/// Whether a request that the ledger would give an entry goes straight to the mempool.
+pub(crate) fn takes_requests(cx: &Context, executor: &ExecutorHandle, readiness: Readiness) -> bool {
+    readiness >= Readiness::Writable && current_proof(cx, executor).is_some()
+}
+
 impl Reads {
     pub fn on_call(&mut self, call: OpenCall) {
         self.new.push(call.connection.path(()), call);

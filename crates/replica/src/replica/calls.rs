@@ -1,12 +1,12 @@
 //! Clients' calls: through the read gate, to whoever can answer each, and back as a reply.
 
-use epochal_protocol::{PublicKey, Receipt, View};
+use epochal_protocol::{PublicKey, View};
 use epochal_storage::Unserved;
 
 use super::Replica;
 use crate::mempool::Refusal;
-use crate::queries::{Coverage, Gate, OpenCall, Routed};
-use crate::{CallError, CallId, Message, Response, TurnStep};
+use crate::queries::{Coverage, Gate, OpenCall, Routed, takes_requests};
+use crate::{Call, CallError, CallId, Message, Response, TurnStep};
 
 impl Replica {
     pub(super) fn keep_gate(&mut self) {
@@ -107,7 +107,12 @@ impl Replica {
     }
 
     pub(super) fn serve_new_calls(&mut self) {
-        let gate = self.gate();
+        let (gate, readiness) = (self.gate(), self.readiness());
+        let executor =
+            self.catch_up.executor_mut().filter(|executor| takes_requests(&self.cx, executor, readiness));
+        for (call_id, connection, request) in self.requests.admit(executor, &mut self.out) {
+            self.reads.on_call(OpenCall::new(call_id, connection, Call::Submit(request), self.cx.now));
+        }
         for call in self.reads.take_new(&mut self.out) {
             self.serve_call(call, gate);
         }
@@ -192,11 +197,5 @@ impl Replica {
                 self.finish_call(call_id, routed);
             }
         }
-    }
-
-    pub(super) fn send_receipts(&mut self, receipts: Vec<(CallId, Receipt)>) {
-        receipts
-            .into_iter()
-            .for_each(|(call_id, receipt)| self.reply(call_id, Ok(Response::Receipt(receipt))));
     }
 }

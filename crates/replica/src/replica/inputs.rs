@@ -9,8 +9,8 @@ use crate::job::Finding;
 use crate::queries::OpenCall;
 use crate::sync::HistoryRequest;
 use crate::{
-    Command, Event, JobResult, Message, Query, Report, Requester, Response, StateSyncMessage,
-    StateSyncResult, Task, TaskResult,
+    Call, Command, Event, JobResult, Message, Query, Report, Requester, Response, StateSyncMessage,
+    StateSyncResult, Submissions, Task, TaskResult,
 };
 
 impl Replica {
@@ -28,6 +28,10 @@ impl Replica {
             }
             Event::Connected(peer) => self.change_links(|stand_ins| stand_ins.on_connected(peer)),
             Event::Disconnected(peer) => self.change_links(|stand_ins| stand_ins.on_disconnected(peer)),
+            Event::Submissions(submissions) => self.requests.on_submissions(submissions),
+            Event::Call { call_id, connection, call: Call::Submit(request) } => {
+                self.requests.on_submissions(Submissions { connection, calls: vec![(call_id, request)] })
+            }
             Event::Call { call_id, connection, call } => {
                 self.reads.on_call(OpenCall::new(call_id, connection, call, now))
             }
@@ -284,7 +288,11 @@ impl Replica {
                     self.ban(from, invalid)
                 }
             }
-            Finding::Receipts(receipts) => self.send_receipts(receipts),
+            Finding::Forwards(ticket, messages) => {
+                for message in self.requests.on_encoded(&self.cx, ticket, messages, &mut self.out) {
+                    self.deliver_to_self(message);
+                }
+            }
             Finding::Requests(checker, checked) => {
                 for refusal in self.requests.on_checked(now, checker, checked, self.catch_up.executor_mut()) {
                     self.refuse(refusal);

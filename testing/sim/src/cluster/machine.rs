@@ -11,8 +11,8 @@ use epochal_consensus::Signed;
 use epochal_protocol::meter;
 use epochal_protocol::{CertifiedCheckpoint, PublicKey, Time, View};
 use epochal_replica::{
-    Action, Event, ExecutorInput, Lane, Message, Milestone, Peer, Replica, Setup, Status, Task, TaskResult,
-    Trust, Tuning,
+    Action, Call, Event, ExecutorInput, Lane, Message, Milestone, Peer, Replica, Setup, Status, Submissions,
+    Task, TaskResult, Trust, Tuning,
 };
 use epochal_storage::{FaultyDisk, Store};
 
@@ -117,6 +117,25 @@ pub(crate) struct Process {
 struct Queue {
     running: Option<Vec<Task>>,
     waiting: Vec<Task>,
+}
+
+/// Puts together the submissions that one connection has brought for one turn, as a node does with those of a message.
+fn in_batches(events: impl Iterator<Item = Event>) -> impl Iterator<Item = Event> {
+    let (mut batched, mut places) = (Vec::new(), BTreeMap::new());
+    for event in events {
+        let Event::Call { call_id, connection, call: Call::Submit(request) } = event else {
+            batched.push(event);
+            continue;
+        };
+        let place = *places.entry(connection).or_insert(batched.len());
+        match batched.get_mut(place) {
+            Some(Event::Submissions(batch)) => batch.calls.push((call_id, request)),
+            _ => {
+                batched.push(Event::Submissions(Submissions { connection, calls: vec![(call_id, request)] }))
+            }
+        }
+    }
+    batched.into_iter()
 }
 
 impl World {
@@ -330,7 +349,7 @@ impl World {
         }
         let intake = self.plan.hardware.as_ref().map(|hardware| hardware.costs.of_events(&process.inbox));
         let had_events = !process.inbox.is_empty();
-        let (replica, events) = (&mut process.replica, process.inbox.drain(..));
+        let (replica, events) = (&mut process.replica, in_batches(process.inbox.drain(..)));
         let ((actions, deadline), noted) = meter::measure(|| match &mut process.attacker {
             Some(attacker) => {
                 attackers::take_turn(attacker, replica, (keys, &self.cosigners[*cosigner]), events, now)
@@ -340,6 +359,7 @@ impl World {
                 (replica.advance(now), replica.deadline())
             }
         });
+        let actions = Vec::from_iter(actions.into_iter().flat_map(Action::one_by_one));
         self.trace.actions(self.now, id, &actions);
         if let Some(tap) = &mut self.tap {
             tap.on_turn(id, &actions, &noted);
@@ -431,6 +451,7 @@ impl World {
                 Some(runtime) if runtime.holds_call(call_id) => self.send_reply(id, call_id, reply),
                 _ => self.replied(id, call_id, reply)?,
             },
+            Action::Receipts(_) => unreachable!("a turn's receipts are taken one by one"),
             Action::Credit(credit) => {
                 process.is_stalled = credit.is_stalled;
                 if let Some(runtime) = &process.runtime {

@@ -6,15 +6,17 @@
 //! The queue is fair by credential, then by connection, then by sender. As in FQ-CoDel (RFC 8290), a connection that
 //! holds little does not queue at all. The pool refuses nothing, because every request in it holds its caller's credit.
 
+mod table;
+
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
 use std::time::Duration;
 
-use epochal_flow::{FairLevel, Queue};
+use epochal_flow::{Bypass, FairLevel};
 use epochal_protocol::{Entry, Request, RequestId, Sender, Time, Verified};
 use foldhash::fast::FixedState;
-use indexmap::IndexMap;
 
+use self::table::Table;
 use super::overdue;
 use super::window::Placed;
 use crate::call::ByConnection;
@@ -24,19 +26,19 @@ use crate::{CallId, ConnectionId};
 pub(super) const OVERDUE: Duration = Duration::from_millis(750);
 /// After twice that, it may be listed with every validator.
 const LONG_OVERDUE: Duration = OVERDUE.saturating_mul(2);
-/// A table this small is not worth shrinking once a backlog has cleared.
-const MIN_CAPACITY: usize = 128;
 
 /// Amounts are in units of credit.
 #[derive(Debug, Default)]
 pub(super) struct Pool {
-    /// Hashed, because every entry of every block is looked up here twice.
-    held: IndexMap<RequestId, Held, FixedState>,
+    /// Their signatures have been verified. Every entry of every block is looked up here twice.
+    held: Table<Held>,
+    /// The calls that wait on a request beside the one that brought it.
+    joined: BTreeMap<RequestId, Vec<CallId>>,
     /// What each connection holds. None holds nothing.
-    shares: BTreeMap<ConnectionId, usize>,
+    shares: HashMap<ConnectionId, usize, FixedState>,
     /// Either queue may also name requests that have since left that stage. Those are skipped.
     light: VecDeque<RequestId>,
-    queue: ByConnection<FairLevel<Sender, BinaryHeap<Reverse<RequestId>>>>,
+    queue: Bypass<ByConnection<FairLevel<Sender, BinaryHeap<Reverse<RequestId>>>>>,
     /// What is at each stage.
     queued: usize,
     sent: usize,
@@ -49,10 +51,10 @@ pub(super) struct Pool {
 
 #[derive(Debug)]
 struct Held {
-    request: Verified<Request>,
-    /// The connection that brought it first.
+    /// The call that brought it first, and its connection.
+    call_id: CallId,
     connection: ConnectionId,
-    waiters: Vec<CallId>,
+    units: usize,
     stage: Stage,
     /// When it first went to any leader. Terms are shorter than [`OVERDUE`], so a change of leader must not restart this.
     first_sent: Option<Time>,
@@ -73,14 +75,14 @@ impl Held {
     }
 }
 
-pub(super) fn units(request: &Request) -> usize {
+fn units(request: &Request) -> usize {
     request.credit_units() as usize
 }
 
 impl Pool {
     /// The seed must be secret, so that no client can choose sequences that collide.
     pub fn new(seed: u64) -> Self {
-        Self { held: IndexMap::with_hasher(FixedState::with_seed(seed)), ..Self::default() }
+        Self { held: Table::new(seed), ..Self::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -123,14 +125,14 @@ impl Pool {
 
     /// Whether these very bytes are held. They then need no second signature check.
     pub fn holds(&self, request: &Request) -> bool {
-        self.held.get(&request.id()).is_some_and(|held| *held.request == *request)
+        self.held.get(request.id()).is_some_and(|(held, _)| held == request)
     }
 
     /// Has one more call wait on a request that is held. It also gets a place in that connection's queue, or whoever
     /// sent it first could keep it waiting behind a flood.
     pub fn join(&mut self, id: RequestId, call_id: CallId, connection: ConnectionId) {
-        let held = self.held.get_mut(&id).expect("it is held");
-        held.waiters.push(call_id);
+        self.joined.entry(id).or_default().push(call_id);
+        let held = self.record(id);
         if held.stage == Stage::Queued && held.connection != connection {
             self.enqueue(id, connection);
         }
@@ -139,45 +141,56 @@ impl Pool {
     /// Holds a request. If another with its id is held, the call waits on that: only one can get an entry. But if the
     /// keys differ, the ledger has changed the sender's key since the other came, so this one takes its place and its calls.
     pub fn insert(&mut self, request: Verified<Request>, call_id: CallId, connection: ConnectionId) {
-        let id = request.id();
-        let mut waiters = match self.held.get(&id) {
-            Some(held) if held.request.key() == request.key() => return self.join(id, call_id, connection),
-            Some(_) => self.remove(id),
-            None => Vec::new(),
-        };
-        waiters.push(call_id);
-        self.queued += units(&request);
-        *self.shares.entry(connection).or_default() += units(&request);
-        self.held.insert(id, Held { request, connection, waiters, stage: Stage::Queued, first_sent: None });
-        self.enqueue(id, connection);
-    }
-
-    /// A connection is light if it holds at most half of the mean.
-    fn enqueue(&mut self, id: RequestId, connection: ConnectionId) {
-        let share = self.shares.get(&connection);
-        if share.is_some_and(|share| 2 * share * self.shares.len() <= self.unplaced() + self.placed) {
+        let (id, units) = (request.id(), units(&request));
+        if let Some((held, _)) = self.held.get(id) {
+            if held.key() == request.key() {
+                return self.join(id, call_id, connection);
+            }
+            let earlier = self.remove(id).collect();
+            self.joined.insert(id, earlier);
+        }
+        let held = Held { call_id, connection, units, stage: Stage::Queued, first_sent: None };
+        self.held.insert(request.into_inner(), held);
+        self.queued += units;
+        let share = *self.shares.entry(connection).and_modify(|share| *share += units).or_insert(units);
+        if self.is_light(share) {
             self.light.push_back(id);
         } else {
             self.queue.push(connection.path((id.sender, ())), id);
         }
     }
 
+    /// A connection is light if it holds at most half of the mean.
+    fn is_light(&self, share: usize) -> bool {
+        2 * share * self.shares.len() <= self.unplaced() + self.placed
+    }
+
+    /// Queues a request that is older than others of its sender, and so should go before them.
+    fn enqueue(&mut self, id: RequestId, connection: ConnectionId) {
+        if self.shares.get(&connection).is_some_and(|&share| self.is_light(share)) {
+            self.light.push_back(id);
+        } else {
+            self.queue.push_in_order(connection.path((id.sender, ())), id);
+        }
+    }
+
     /// Lets a request go, and says who was waiting for it.
-    pub fn remove(&mut self, id: RequestId) -> Vec<CallId> {
-        let Some(held) = self.held.swap_remove(&id) else { return Vec::new() };
+    pub fn remove(&mut self, id: RequestId) -> impl Iterator<Item = CallId> + use<> {
+        let Some(held) = self.held.remove(id) else { return None.into_iter().chain(Vec::new()) };
         self.listed.retain(|listed| *listed != id);
         self.recount(held.unplaced_since(), None);
-        if self.held.capacity() > 8 * self.held.len().max(MIN_CAPACITY) {
-            self.held.shrink_to(2 * self.held.len());
-        }
-        let units = units(&held.request);
-        *self.amount_at(held.stage) -= units;
+        *self.amount_at(held.stage) -= held.units;
         let share = self.shares.get_mut(&held.connection).expect("it holds this request");
-        *share -= units;
+        *share -= held.units;
         if *share == 0 {
             self.shares.remove(&held.connection);
         }
-        held.waiters
+        Some(held.call_id).into_iter().chain(self.joined.remove(&id).unwrap_or_default())
+    }
+
+    /// Frees the memory that requests which have stayed long would keep beyond their credit. It must be called now and then.
+    pub fn sweep(&mut self) {
+        self.held.sweep();
     }
 
     /// These entries are in a block that has been executed.
@@ -195,14 +208,14 @@ impl Pool {
     /// Has a request sent again, if it is held.
     pub fn requeue(&mut self, id: RequestId) {
         if self.set_stage(id, Stage::Queued).is_some_and(|before| before != Stage::Queued) {
-            self.enqueue(id, self.held[&id].connection);
+            self.enqueue(id, self.record(id).connection);
         }
     }
 
     /// The leader that had some of them will make no more blocks.
     pub fn requeue_sent(&mut self) {
         let sent = self.held.iter().filter(|(_, held)| matches!(held.stage, Stage::Sent(_)));
-        let mut sent = Vec::from_iter(sent.map(|(id, _)| *id));
+        let mut sent = Vec::from_iter(sent.map(|(request, _)| request.id()));
         sent.sort_unstable();
         for id in sent {
             self.requeue(id);
@@ -222,8 +235,11 @@ impl Pool {
     /// The next of the others, while less than `window` is with the leader.
     pub fn send_next(&mut self, window: usize, now: Time) -> Option<Request> {
         while self.sent < window {
-            let queued = |id: &RequestId| self.held.get(id).filter(|held| held.stage == Stage::Queued);
-            let (id, _) = self.queue.pop(|id| queued(id).map_or(0, |held| units(&held.request)))?;
+            let cost = |id: &RequestId| match self.held.get(*id) {
+                Some((_, held)) if held.stage == Stage::Queued => held.units,
+                _ => 0,
+            };
+            let id = self.queue.pop(self.unplaced() <= window, cost)?;
             if let Some(request) = self.send(id, now) {
                 return Some(request);
             }
@@ -232,15 +248,15 @@ impl Pool {
     }
 
     fn send(&mut self, id: RequestId, now: Time) -> Option<Request> {
-        let held = self.held.get_mut(&id).filter(|held| held.stage == Stage::Queued)?;
+        let (request, held) = self.held.get_mut(id).filter(|(_, held)| held.stage == Stage::Queued)?;
         held.stage = Stage::Sent(now);
         if held.first_sent.is_none() {
             held.first_sent = Some(now);
             *self.unplaced_since.entry(now).or_default() += 1;
         }
-        self.queued -= units(&held.request);
-        self.sent += units(&held.request);
-        Some(Request::clone(&held.request))
+        self.queued -= held.units;
+        self.sent += held.units;
+        Some(request.clone())
     }
 
     /// Returns the requests that should be in a block by now, and queues again those that the present leader has had for
@@ -248,12 +264,12 @@ impl Pool {
     pub fn review(&mut self, now: Time, all: bool) -> Vec<Request> {
         let is_old = |sent: Time| now - sent >= OVERDUE;
         let is_overdue =
-            |held: &&Held| held.stage != Stage::Placed && (all || held.first_sent.is_some_and(is_old));
-        let mut overdue =
-            Vec::from_iter(self.held.values().filter(is_overdue).map(|held| Request::clone(&held.request)));
+            |held: &Held| held.stage != Stage::Placed && (all || held.first_sent.is_some_and(is_old));
+        let overdue = self.held.iter().filter(|(_, held)| is_overdue(held));
+        let mut overdue = Vec::from_iter(overdue.map(|(request, _)| request.clone()));
         overdue.sort_unstable_by_key(Request::id);
         for id in overdue.iter().map(Request::id) {
-            if matches!(self.held[&id].stage, Stage::Sent(at) if all || is_old(at)) {
+            if matches!(self.record(id).stage, Stage::Sent(at) if all || is_old(at)) {
                 self.requeue(id);
             }
         }
@@ -263,29 +279,29 @@ impl Pool {
     /// The requests that every validator should keep. One stays on the list until it is let go, or it would lose its place
     /// with them.
     pub fn listed(&self) -> Vec<Request> {
-        self.listed.iter().map(|id| Request::clone(&self.held[id].request)).collect()
+        self.listed.iter().map(|id| self.request(*id).clone()).collect()
     }
 
     /// Fills the list up from those requests that are long overdue. Each place goes to the credential that has the fewest,
     /// and among those to the oldest request, so none waits for ever.
     pub fn fill_list(&mut self, now: Time) {
         let mut waiting = BTreeMap::<_, BinaryHeap<_>>::new();
-        for (id, held) in self.held.iter().filter(|(_, held)| held.stage != Stage::Placed) {
+        for (request, held) in self.held.iter().filter(|(_, held)| held.stage != Stage::Placed) {
             if let Some(sent) = held.first_sent.filter(|&sent| now - sent >= LONG_OVERDUE)
-                && !self.listed.contains(id)
+                && !self.listed.contains(&request.id())
             {
-                waiting.entry(held.connection.credential).or_default().push(Reverse((sent, *id)));
+                waiting.entry(held.connection.credential).or_default().push(Reverse((sent, request.id())));
             }
         }
         loop {
             let places = |credential| {
-                self.listed.iter().filter(|id| self.held[*id].connection.credential == credential).count()
+                self.listed.iter().filter(|id| self.record(**id).connection.credential == credential).count()
             };
             let turns = waiting.iter().filter_map(|(&credential, requests)| {
                 Some((places(credential), requests.peek()?.0, credential))
             });
             let Some((_, (_, id), credential)) = turns.min() else { return };
-            if !overdue::has_room(&self.listed(), &self.held[&id].request) {
+            if !overdue::has_room(&self.listed(), self.request(id)) {
                 return;
             }
             self.listed.push(id);
@@ -295,14 +311,22 @@ impl Pool {
 
     /// Returns the stage that the request was at, if it is held.
     fn set_stage(&mut self, id: RequestId, stage: Stage) -> Option<Stage> {
-        let held = self.held.get_mut(&id)?;
+        let (_, held) = self.held.get_mut(id)?;
         let waited = held.unplaced_since();
-        let (before, units) = (std::mem::replace(&mut held.stage, stage), units(&held.request));
+        let (before, units) = (std::mem::replace(&mut held.stage, stage), held.units);
         let waits = held.unplaced_since();
         self.recount(waited, waits);
         *self.amount_at(before) -= units;
         *self.amount_at(stage) += units;
         Some(before)
+    }
+
+    fn request(&self, id: RequestId) -> &Request {
+        self.held.get(id).expect("it is held").0
+    }
+
+    fn record(&self, id: RequestId) -> &Held {
+        self.held.get(id).expect("it is held").1
     }
 
     fn amount_at(&mut self, stage: Stage) -> &mut usize {

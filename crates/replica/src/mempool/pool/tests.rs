@@ -65,7 +65,7 @@ fn a_new_leader_gets_only_what_is_in_no_block() {
     rig.pool.requeue_sent();
     assert_eq!(rig.send(10), sent[1..]);
     for id in ids(&sent) {
-        assert_eq!(rig.pool.remove(id).len(), 1);
+        assert_eq!(rig.pool.remove(id).count(), 1);
     }
     assert!(rig.pool.unplaced() + rig.pool.uncommitted() == 0 && rig.pool.shares.is_empty());
 }
@@ -134,7 +134,7 @@ fn a_request_that_is_signed_again_with_a_new_key_replaces_the_one_that_is_held()
         Request::verify_each(vec![renewed.clone()], NetworkId::ZERO, &mut SeededRng::seed_from_u64(0));
     rig.pool.insert(verified.into_iter().flatten().next().unwrap(), CallId(9), connection(0, 0));
     assert_eq!(rig.pool.send_next(1, NOW), Some(renewed));
-    assert_eq!(rig.pool.remove(id), [CallId(1), CallId(9)]);
+    assert!(rig.pool.remove(id).eq([CallId(9), CallId(1)]));
     assert!(rig.pool.unplaced() == 0 && rig.pool.shares.is_empty());
 }
 
@@ -150,7 +150,7 @@ fn credentials_share_the_list_of_overdue_requests_and_one_stays_on_it_until_it_i
     assert_eq!(listed(&mut rig.pool, OVERDUE), []);
     assert_eq!(listed(&mut rig.pool, LONG_OVERDUE), [&flood[..1], &light, &flood[1..7]].concat());
     rig.pool.on_executed(&sent);
-    rig.pool.remove(flood[0]);
+    assert_eq!(rig.pool.remove(flood[0]).count(), 1);
     rig.pool.requeue(flood[9]);
     assert_eq!(listed(&mut rig.pool, LONG_OVERDUE), [&light, &flood[1..7], &flood[9..10]].concat());
 }

@@ -44,6 +44,8 @@ pub struct Costs {
     pub proof: Duration,
     /// For each call, on the ordering thread. Profile, "admission, holding": 5.5 µs, of which forwarding is 1.6.
     pub admit_call: Duration,
+    /// For each further request in that call's batch. Journal 2761.
+    pub admit_batched: Duration,
     /// One turn of the ordering thread. This and the next two are fitted to "the rest" of the profile: 0.66 ms for
     /// an idle block, and 0.7 to 1.2 µs for a transfer under load.
     pub turn: Duration,
@@ -55,7 +57,7 @@ pub struct Costs {
     pub message: Duration,
     /// For each KiB sent or received. Profile, "peers": 0.75 µs for a transfer, which moves 300 bytes at 4 nodes.
     pub message_kib: Duration,
-    /// Reading one call or writing one reply. Profile, "clients": 17 µs for both on a busy node, 54 on a quiet one.
+    /// Reading one call, or proving and writing one reply. Profile, "clients": 17 µs for both on a busy node, 54 on a quiet one.
     pub api_message: Duration,
     /// The processor's part in one sync. Profile, "log": 0.36 ms for an idle block, which takes two.
     pub sync: Duration,
@@ -84,6 +86,7 @@ impl Costs {
         erasure_code_kib: ns(1_800),
         proof: ns(2_000),
         admit_call: ns(3_900),
+        admit_batched: ns(1_000),
         turn: us(10),
         event: ns(1_000),
         cold_wake: us(35),
@@ -110,6 +113,7 @@ impl Costs {
             Usage::Execute(count) => self.execute * count as u32,
             Usage::UpdateTrees(count) => self.update_trees * count as u32,
             Usage::Prove(count) => self.proof * count as u32,
+            Usage::AdmitBatched(count) => self.admit_batched * count as u32,
             Usage::AdmitCalls(count) => self.admit_call * count as u32,
         };
         noted.iter().map(cost).sum()
@@ -125,7 +129,7 @@ impl Costs {
         self.turn + events.iter().map(cost).sum::<Duration>()
     }
 
-    /// What the ordering thread pays to hand these actions over. Replies leave together, and cost it only their proofs.
+    /// What the ordering thread pays to hand these actions over. Replies leave together, and cost it nothing.
     pub(crate) fn of_actions(&self, actions: &[Action]) -> Duration {
         self.event * actions.iter().filter(|action| !matches!(action, Action::Reply { .. })).count() as u32
     }

@@ -46,6 +46,7 @@ impl Encoder {
                 self.put((2u8, call_id.0));
                 self.reply(reply);
             }
+            Action::Receipts(_) => unreachable!("a turn's receipts are taken one by one"),
             // A job's inputs are private. Its result shows in the actions that follow.
             Action::Work(job) => self.put((3u8, job.is_urgent(), job.signed_bytes())),
             Action::Store(task) => {
