@@ -60,9 +60,9 @@ pub struct Scenario {
     // each payer. Turn it on to model banks that send for many payers.
     #[arg(long)]
     pub share_clients: bool,
-    /// Shares clients, gives each all that is due in one call, and leaves out the reads and resends
-    // It takes a small part of the processor time of single calls, so one machine can fill a network (journal 2760). It is off
-    // because the main job has a client for each payer. Turn it on to find a validator's limit.
+    /// Sends in bulk, and leaves out the reads and resends. It uses no SDK unless clients are shared, but still verifies every receipt
+    // It takes a small part of the SDK's processor time, so one machine can fill a network (journal 2580). It is off because
+    // a bank's clients use the SDK. Turn it on to find a validator's limit.
     #[arg(long, conflicts_with_all = ["bundle_ms", "storms"])]
     pub bulk: bool,
     /// Runs what a bank runs: TLS, credentials, statements, an archive with pruning, a bank's profile for each client, and on

@@ -499,10 +499,19 @@ fn a_keyed_run_gives_each_request_a_tag_of_its_own() {
 
 #[test]
 fn the_bulk_sender_gets_every_receipt_through_a_crash_a_freeze_and_a_close() {
+    send_in_bulk_through_faults("--bulk");
+}
+
+#[test]
+fn the_sdks_bulk_call_gets_every_receipt_through_a_crash_a_freeze_and_a_close() {
+    send_in_bulk_through_faults("--bulk --share-clients");
+}
+
+fn send_in_bulk_through_faults(sender: &str) {
     let folder = tempfile::tempdir().unwrap();
     write_events(folder.path(), "300,kill,1,\n1000,start,1,\n2500,close-epoch,,\n4000,pause,2,\n");
     let flags = format!(
-        "run --out out --seconds 5 --events events.csv --bulk --deployed --transfers-per-request 3 {SMALL}"
+        "run --out out --seconds 5 --events events.csv {sender} --deployed --transfers-per-request 3 {SMALL}"
     );
     let summary = summary_of(lab(folder.path(), &flags).output().unwrap());
     assert_eq!((&summary["handovers"][0]["epoch"], &summary["checked"]["reads"]), (&json!(2), &json!(0)));

@@ -8,6 +8,7 @@
 mod bulk;
 mod script;
 mod shard;
+mod together;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,11 +23,13 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::runtime::Handle;
 
+use self::bulk::Bulk;
 use self::shard::Shard;
 pub use self::shard::read;
+use crate::access;
 use crate::clock::{Clock, SECOND};
 use crate::layout::host_of_client;
-use crate::plan::Plan;
+use crate::plan::{Holder, Plan};
 use crate::records::LoadRecord;
 use crate::workload::Step;
 
@@ -48,6 +51,8 @@ pub struct Load {
     /// For each client, the validator that it prefers.
     homes: Mutex<BTreeMap<ClientId, u32>>,
     shards: Vec<Arc<Shard>>,
+    /// With `--bulk` alone, what sends in place of the SDK.
+    bulk: Option<Arc<Bulk>>,
 }
 
 /// This host's steps, a second at a time.
@@ -65,9 +70,6 @@ pub fn threads_for(plan: &Plan) -> usize {
 
 /// The threads of the first shard, which has the busiest client. One client's work cannot be dealt among shards.
 pub fn threads_for_busiest_client(plan: &Plan) -> usize {
-    if plan.scenario.bulk {
-        return 1;
-    }
     let mut steps = vec![0; plan.population().clients as usize];
     let busiest_in = |second: &[Step]| {
         steps.fill(0);
@@ -83,19 +85,29 @@ impl Load {
     /// Signs this host's share of the trace, on every core.
     pub fn prepare(plan: Arc<Plan>, host: usize, network: Network, threads: Vec<Handle>) -> Self {
         let shard_of = deal(&plan, host, threads.len());
-        let (shares, mut homes) = (plan.scenario.bulk || plan.scenario.share_clients, BTreeMap::new());
-        if shares {
-            let ours = (0..).map(ClientId).zip(&shard_of).filter_map(|(client, shard)| shard.map(|_| client));
+        let (shares, mut homes) = (plan.scenario.share_clients, BTreeMap::new());
+        let ours = (0..).map(ClientId).zip(&shard_of).filter_map(|(client, shard)| shard.map(|_| client));
+        if shares || plan.scenario.bulk {
             plan.spread(ours, &plan.validators_in(network.light_client().committee().seats()), &mut homes);
         }
-        let group =
-            |client: ClientId| if shares { plan.bank_of(client).unwrap_or(homes[&client]) } else { client.0 };
+        let home_of = |client| plan.bank_of(client).unwrap_or_else(|| homes[&client]);
         let sign = |(shard, thread)| {
             let is_ours = |client: ClientId| shard_of[client.0 as usize] == Some(shard);
-            Shard::prepare(&plan, is_ours, group, &network, thread)
+            let group = |client: ClientId| if shares { home_of(client) } else { client.0 };
+            let shard = Shard::prepare(&plan, is_ours, group, &network, thread);
+            if plan.scenario.bulk {
+                shard.sort_into_lanes(home_of);
+            }
+            shard
         };
         let shards = threads.into_par_iter().enumerate().map(sign).collect();
-        let load = Self { plan, network, homes: homes.into(), shards };
+        let bulk = (plan.scenario.bulk && !shares).then(|| {
+            let founders = 0..plan.population().validators;
+            let options = access::options(&plan, Holder::Lab, founders.clone());
+            let endpoints = founders.map(|founder| plan.layout.endpoint(founder)).collect();
+            Bulk::new(plan.clone(), Client::new(network.clone(), endpoints, options))
+        });
+        let load = Self { plan, network, homes: homes.into(), shards, bulk };
         load.spread();
         load
     }
@@ -123,6 +135,9 @@ impl Load {
 
     /// Opens every client's connection, so that no first transfer pays for one.
     pub async fn connect(&self) -> Result<()> {
+        if self.bulk.is_some() {
+            return Ok(());
+        }
         let calls = self.shards.iter().flat_map(|shard| {
             let clients = shard.clients().map(|(_, client)| client.clone());
             clients.map(|client| shard.thread.spawn(async move { client.brief_status(CONNECT_LIMIT).await }))
@@ -140,14 +155,19 @@ impl Load {
     }
 
     pub fn highest_seen(&self) -> Position {
-        self.clients().map(|(_, client)| client.seen()).max().unwrap_or_default()
+        let in_bulk = self.bulk.as_ref().map(|bulk| bulk.highest_seen());
+        self.clients().map(|(_, client)| client.seen()).chain(in_bulk).max().unwrap_or_default()
     }
 
     /// Ends when every step has its answer, or at the plan's deadline.
     pub async fn offer(self: Arc<Self>, clock: Clock) {
-        let following = tokio::spawn(self.clone().follow_committee());
-        join_all(self.shards.iter().map(|shard| shard.thread.spawn(shard.clone().offer(clock)))).await;
-        following.abort();
+        let following = self.bulk.is_none().then(|| tokio::spawn(self.clone().follow_committee()));
+        let offer = |shard: &Arc<Shard>| match self.plan.scenario.bulk {
+            true => shard.thread.spawn(offer_in_bulk(shard.clone(), self.bulk.clone(), clock)),
+            false => shard.thread.spawn(shard.clone().offer(clock)),
+        };
+        join_all(self.shards.iter().map(offer)).await;
+        following.inspect(|following| following.abort());
     }
 
     /// When each transfer so far was due, in order, and when it was done.
@@ -172,6 +192,16 @@ impl Load {
             }
         }
     }
+}
+
+/// Sends a shard's lanes by the lab's own sender, or else by the SDK.
+async fn offer_in_bulk(shard: Arc<Shard>, sender: Option<Arc<Bulk>>, clock: Clock) {
+    let lane = |(home, cues)| match &sender {
+        Some(sender) => tokio::spawn(sender.clone().offer(shard.clone(), cues, home, clock)),
+        None => tokio::spawn(together::offer(shard.clone(), cues, clock)),
+    };
+    join_all(shard.take_lanes().into_iter().map(lane)).await;
+    shard.end(clock);
 }
 
 /// The shard of each client that is this host's: the busiest clients first, each to the least busy shard.

@@ -54,6 +54,11 @@ impl Signed {
         Request::assemble(key, &self.body(offers), self.signature).expect("the lab's requests are valid")
     }
 
+    /// Whether a request of the log is this one. A quorum has checked its signature, which is valid for no other.
+    pub fn is(&self, request: &Request) -> bool {
+        request.bytes().ends_with(&self.signature.0)
+    }
+
     fn body(&self, offers: &[Offer]) -> Vec<u8> {
         let offers = &offers[self.offers()];
         let id = RequestId { sender: Sender::Client(offers[0].client), sequence: offers[0].sequence };

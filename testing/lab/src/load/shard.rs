@@ -10,12 +10,10 @@ use epochal_client::{Bundle, BundleError, Bundler, Client, Error, Network, Signe
 use epochal_protocol::{
     AccountId, ClientId, Entry, Outcome, PublicKey, Refusal, Request, SecretKey, Sender, Sequence, Transfer,
 };
-use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use super::bulk;
 use super::script::{self, Act, Cue, Signed};
 use crate::access;
 use crate::clock::Clock;
@@ -28,8 +26,8 @@ pub struct Shard {
     payers: Vec<Payer>,
     /// They are taken when the load begins, and freed when it ends.
     cues: Mutex<Vec<Cue>>,
-    /// With `--bulk`, the cues are here instead, by the place of the payer whose client sends them.
-    bulk_cues: Mutex<BTreeMap<usize, Vec<Cue>>>,
+    /// With `--bulk`, the same cues by the validator that they go to.
+    lanes: Mutex<BTreeMap<u32, Vec<Cue>>>,
     pub state: Arc<Mutex<State>>,
     pub deadline_us: i64,
 }
@@ -78,7 +76,7 @@ impl Shard {
         ids.iter().zip(0..).for_each(|(id, place)| places[id.0 as usize] = Some(place));
         let steps =
             plan.workload.trace.ours.iter().filter_map(|step| Some((places[step.client.0 as usize]?, step)));
-        let (mut cues, transfers) = script::write(steps, &keys, &plan.scenario, network.id());
+        let (cues, transfers) = script::write(steps, &keys, &plan.scenario, network.id());
 
         // Growing under the lock would stall the shard in mid-run.
         let lags_us = Vec::with_capacity(cues.len());
@@ -113,17 +111,11 @@ impl Shard {
             Payer { id, key: public, client, owner, bundler }
         };
         let payers = Vec::from_iter(ids.into_iter().zip(keys).enumerate().map(payer));
-        let mut bulk_cues = BTreeMap::<_, Vec<_>>::new();
-        if plan.scenario.bulk {
-            for cue in std::mem::take(&mut cues) {
-                bulk_cues.entry(payers[cue.client as usize].owner).or_default().push(cue);
-            }
-        }
         Arc::new(Self {
             thread,
             payers,
             cues: cues.into(),
-            bulk_cues: bulk_cues.into(),
+            lanes: Mutex::default(),
             state,
             deadline_us: plan.deadline_us(),
         })
@@ -152,9 +144,31 @@ impl Shard {
         LoadRecord { transfers: vec![Run::of(transfers)], ..record }
     }
 
+    pub fn sort_into_lanes(&self, home_of: impl Fn(ClientId) -> u32) {
+        let (homes, lanes) =
+            (Vec::from_iter(self.payers.iter().map(|it| home_of(it.id))), &mut *self.lanes.lock());
+        for cue in std::mem::take(&mut *self.cues.lock()) {
+            lanes.entry(homes[cue.client as usize]).or_default().push(cue);
+        }
+    }
+
+    pub fn take_lanes(&self) -> BTreeMap<u32, Vec<Cue>> {
+        std::mem::take(&mut self.lanes.lock())
+    }
+
+    /// The SDK's client of the payer at this place.
+    pub fn client(&self, place: usize) -> &Client {
+        &self.payers[place].client
+    }
+
     /// Puts together a request of the client at this place.
     pub fn request(&self, state: &State, client: usize, signed: Signed) -> Request {
         signed.request(self.payers[client].key, &state.transfers)
+    }
+
+    /// Notes that its clients wait for nothing more.
+    pub fn end(&self, clock: Clock) {
+        self.state.lock().record.end_us = clock.now();
     }
 
     /// Begins each call when it is due, and ends when all have ended.
@@ -168,13 +182,8 @@ impl Shard {
             tokio::task::consume_budget().await;
         }
         drop(offering);
-        let in_bulk = |(owner, cues): (usize, _)| {
-            tokio::spawn(bulk::offer(self.clone(), self.payers[owner].client.clone(), cues, clock))
-        };
-        let bulk_cues = std::mem::take(&mut *self.bulk_cues.lock());
-        join_all(bulk_cues.into_iter().map(in_bulk)).await;
         all_landed.recv().await;
-        self.state.lock().record.end_us = clock.now();
+        self.end(clock);
     }
 }
 
@@ -201,22 +210,39 @@ impl State {
             .extend((due_us >= 0).then_some((now_us - due_us).clamp(0, u32::MAX.into()) as u32));
     }
 
-    /// Notes what came of the request that has these offers.
+    /// Notes what the SDK says of the request that has these offers.
     pub fn conclude(&mut self, offers: Range<usize>, answer: &Result<VerifiedReceipt, Error>, done_us: i64) {
-        for (nth, index) in offers.zip(0..) {
-            match answer {
-                Ok(saved) => {
-                    let receipt = certified(&saved.entry, outcome_at(saved.outcome(), index), done_us);
-                    self.certify(nth, receipt, saved.retries);
-                }
-                Err(error) => self.transfers[nth].fate = fate_of(error),
-            }
+        match answer {
+            Ok(saved) => self.certify_all(offers, &saved.entry, Some(saved.retries), done_us),
+            Err(error) => offers.for_each(|nth| self.transfers[nth].fate = fate_of(error)),
         }
     }
 
-    fn certify(&mut self, nth: usize, receipt: Certified, retries: u32) {
+    /// Notes that a request has been sent for the first time, by a sender that notes each later step too.
+    pub fn count_unanswered(&mut self, offers: Range<usize>, due_us: i64, now_us: i64) {
+        self.count_sent(offers.len(), due_us, now_us);
+        self.transfers[offers].iter_mut().for_each(|offer| offer.fate = Fate::Unanswered);
+    }
+
+    pub fn count_put_off(&mut self, offers: Range<usize>) {
+        self.transfers[offers].iter_mut().for_each(|offer| offer.fate = Fate::PutOff);
+    }
+
+    pub fn count_retry(&mut self, offers: Range<usize>) {
+        self.transfers[offers].iter_mut().for_each(|offer| offer.retries += 1);
+    }
+
+    /// Notes the verified entry of a request. The SDK says with it how often the request was sent again.
+    pub fn certify_all(&mut self, offers: Range<usize>, entry: &Entry, retries: Option<u32>, done_us: i64) {
+        let (_, outcome) = entry.request().expect("a receipt's entry has a request");
+        for (nth, index) in offers.zip(0..) {
+            self.certify(nth, certified(entry, outcome_at(outcome, index), done_us), retries);
+        }
+    }
+
+    fn certify(&mut self, nth: usize, receipt: Certified, retries: Option<u32>) {
         let offer = &mut self.transfers[nth];
-        (offer.fate, offer.retries) = (Fate::Certified(receipt), retries);
+        (offer.fate, offer.retries) = (Fate::Certified(receipt), retries.unwrap_or(offer.retries));
         self.saved += 1;
     }
 }
@@ -266,7 +292,11 @@ impl Offering {
         match answer {
             Ok(saved) => {
                 let (receipt, outcome) = (&saved.bundle, outcome_of(saved.refusal));
-                state.certify(nth, certified(&receipt.entry, outcome, self.clock.now()), receipt.retries);
+                state.certify(
+                    nth,
+                    certified(&receipt.entry, outcome, self.clock.now()),
+                    Some(receipt.retries),
+                );
             }
             Err(BundleError::Call(error)) => state.transfers[nth].fate = fate_of(&error),
             Err(BundleError::Stopped(_)) => {}
