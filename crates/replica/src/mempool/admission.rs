@@ -26,9 +26,10 @@ use crate::{Action, CallId, ConnectionId, Credit, Submissions, limits};
 const REVIEW_PERIOD: Duration = fraction(OVERDUE, 1, 3);
 /// Jobs of signature checks at once. With a second, the workers do not idle while the first one's result is handled. There are
 /// more only while this node's requests get into blocks fast enough to need them, so a flood that is refused gets no more.
-const JOBS: RangeInclusive<usize> = 2..=12;
-/// One job at a time checks about twice this many in the time that a window stands for, on the slowest processors.
-const WINDOW_PER_JOB: usize = 16 << 10;
+const JOBS: RangeInclusive<usize> = 2..=16;
+/// There may be one for so many that were placed within the window's horizon. One job after another checks three times that on a
+/// slow processor, so the number can always grow. And all of them together are a sixth of a horizon's work.
+const PLACED_PER_JOB: usize = 6 * limits::CHECK_BATCH;
 
 /// The local mempool.
 #[derive(Debug, Default)]
@@ -138,7 +139,7 @@ impl Mempool {
     /// Has batches of signatures checked. Gathering for a fraction of the time between blocks makes the checks cheaper,
     /// and the messages to the leader fewer.
     pub fn check_signatures(&mut self, now: Time, pace: Duration, out: &mut Outbox) {
-        let most_jobs = (self.announced.window / WINDOW_PER_JOB).clamp(*JOBS.start(), *JOBS.end());
+        let most_jobs = (self.window.placed_here() / PLACED_PER_JOB).clamp(*JOBS.start(), *JOBS.end());
         while self.unchecked_units > 0 && self.checking.len() < most_jobs {
             let is_full = self.unchecked_units >= limits::CHECK_BATCH;
             if !(is_full || (self.checking.is_empty() && out.poll(self.next_check))) {
@@ -299,6 +300,18 @@ mod tests {
             assert_eq!(out.take_actions().len(), *JOBS.start());
             assert!(mempool.take_checked(1).iter().any(|call| call.call_id == CallId(1)));
         }
+    }
+
+    /// Two jobs check about 36,000 in a horizon on a processor without IFMA.
+    #[test]
+    fn a_node_that_places_all_that_two_slow_jobs_can_check_begins_more() {
+        let (Fixture { cx, mut out, .. }, mut mempool) = (Fixture::new(), Mempool::default());
+        let block = super::super::window::Placed { own: 36_000, total: 36_000 };
+        mempool.window.on_block(cx.now, block, 0, millis(10));
+        let request = transfers(0, 0..1, 1).remove(0);
+        (0..20).for_each(|_| _ = submit(&mut mempool, (0, 0), &request, limits::CHECK_BATCH));
+        mempool.check_signatures(cx.now, millis(10), &mut out);
+        assert_eq!(out.take_actions().len(), 5);
     }
 
     #[test]

@@ -86,6 +86,11 @@ impl Window {
         scale(own.max(assumed))
     }
 
+    /// What this node has had placed within the horizon.
+    pub fn placed_here(&self) -> usize {
+        self.placed.own
+    }
+
     /// How much is placed each second, if what is `unplaced` is moving and would take longer than the target delay.
     pub fn rate_of_queue(&self, now: Time, unplaced: usize) -> Option<usize> {
         let &(latest, _) = self.blocks.back()?;
