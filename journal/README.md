@@ -222,6 +222,9 @@ a transfer's. The files and types that they name may have moved.
 | 2550 | [One of a client's endpoints and a quorum may vouch for it](2550-a-quorum-vouches.md) | It revises 360, 1285 and 2100 |
 | 2551 | [No read waits for a minority](2551-no-read-waits-for-a-minority.md) | |
 | 2605 | [Vouching, tested on real processes](2605-vouching-on-real-processes.md) | |
+| 2760 | [A bulk call in the Rust SDK](2760-a-bulk-call-in-the-sdk.md) | Measured |
+| 2761 | [Admission in batches](2761-admission-in-batches.md) | Measured |
+| 2762 | [One arena stays](2762-one-arena-stays.md) | Measured |
 
 ## Signatures, memory and operations
 
