@@ -40,8 +40,10 @@ At 300 a second, p50 went from 23, 22 and 23 ms to 22, 22 and 24, and p99 from 3
 ## The roofline now
 
 - **Four validators on that machine are held by signatures.** Workers take 15 of a validator's 21 µs, and the ordering thread is a third busy. The settled rate did not change.
-- **An entry node still pays 1.5 to 2 µs of serial time for a request,** by a profile on a busy machine, which allows about 500,000 a second. Two thirds are misses in the caches: five look-ups in the pool's index, and two judgements
+- **An entry node still pays 1.5 to 2 µs of serial time for a request,** by a profile on a busy machine. That would allow about 500,000 a second, but no run has shown it. Two thirds are misses in the caches: five look-ups in the pool's index, and two judgements
   of the sender's window. Reaching 0.3 means that the ordering thread never touches a request. The pool and a copy of the directory would move to threads of their own, divided by sender.
+- **An overloaded entry node gains little.** With the present rule for jobs, one validator was offered 700,000 a second on a machine with ten runnable threads for each core. It settled 139,000 and 115,000, with 6.1 and 4.9 µs on its
+  ordering thread and 377 and 325 MiB. The old node settled 128,000, with 6.1 µs and 246 MiB, in one run. Senders then take turns, so the pool's pages are read out of order, and its look-ups took half of the thread. That rule has not run on a quiet machine.
 - **The leader's part for forwarded requests is unchanged.** It is mostly one judgement for each.
 - The cache of verified signatures holds 50,000 to 100,000. An entry node with more than that in flight checks each twice. We did not measure that.
 
