@@ -60,7 +60,7 @@ Those lists took 5.7 s and 4 bytes an account, in the background, and no stateme
 
 ## What did not work at first
 
-- **Filling was serial for batches.** Each thread took 65,536 entries, and waited with its first run for the thread before. Ten million transfers in requests of 16 took 12 s on two cores. The length of a stretch now follows its rows.
+- **Filling was serial for batches.** Each thread took 65,536 entries, and waited with its first run for the thread before. Ten million transfers in requests of 16 took 12 s on two cores. The length of a stretch now follows its rows, which has not been timed.
 - **An archived run held a descriptor.** With a small bound, a busy node would have run out in weeks, and that would have stopped the log. This was found by reading.
 - **fjall could not leave the node.** An old index that saw entries before they were waived is their only record. So 200 lines still read it, for those ranges alone. On a home of 486dc0ef with a waiver, 30 queries gave the same output before and after the upgrade, to old and new programs. 22 of them were served.
 - **The founding files are still needed once.** A balance before a lost entry cannot be worked back, so it goes on from the opening balance. They are checked only then, and no longer at each start.

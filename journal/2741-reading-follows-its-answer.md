@@ -12,6 +12,15 @@ A statement of three lines took up to 12 s and 350 MiB. The ledger proves an acc
 | Lines before it | Only the count showed that none in the period was left out | The owner's feed shows that too. Its bare items are read in their place, if they are fewer than four times those lines |
 | The period's own | | The first 20,000 are kept. For the rest, the first reading notes a proved count and balance for each page, and a page is read again when it is wanted |
 
+The command `statement` read three lines of an account that has 600,000 others, in batches of 1,024. Both releases asked the same new node, three times each in turn, on a busy Xeon.
+
+| | 486dc0ef | Now |
+|---|---|---|
+| The others come before, with `--since` | 2.8, 2.9 and 3.1 s, in 193 MiB | **0.03, 0.02 and 0.03 s, in 19 MiB** |
+| They come after, with `--until` | 3.0, 3.0 and 2.9 s, in 285 MiB | **0.25, 0.31 and 0.27 s, in 21 MiB** |
+
+So lines that come in batches are read at two million a second.
+
 **Time still follows the lines since the period, and that is a miss.** Two ways round it were rejected on paper.
 
 - A block's effects have the account's balance, and a certified hash covers them. But that hash is a chain, so a proof takes every later block of the epoch, and a node has no effects for entries that it fetched.
