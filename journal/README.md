@@ -779,6 +779,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2500 | [The ledger keeps the gateway's keys](2500-the-ledger-keeps-the-gateways-keys.md) | |
 | 2501 | [Importing a gateway's old keys](2501-importing-a-gateways-old-keys.md) | |
 | 2780 | [Gateways share no lock](2780-gateways-share-no-lock.md) | |
+| 2781 | [Key books](2781-key-books.md) | |
 | 2600 | [Testing the gateway's keys and waivers](2600-testing-the-gateways-keys.md) | |
 | 2570 | [A gateway passes a waiver on proof](2570-a-proved-waiver.md) | |
 | 2571 | [Six promises that seemed to have been weakened](2571-six-promises.md) | |

@@ -1,5 +1,6 @@
-"""Takes the gateways' stores back during the day, and away after it. No key's answer may change."""
+"""Takes stores and key files back during the day, and away after it. No key's answer may change."""
 
+import copy
 import json
 import random
 import shutil
@@ -12,20 +13,41 @@ from typing import Any
 
 from banking import iso
 from banking.callers import Bank, Call
-from banking.network import Network, accounts_of
-
-STORES = {"database": "database/data", "gateway-1a": "store-1", "gateway-2a": "store-2"}
+from banking.network import Network, accounts_of, psql
 
 
-def go_back(name: str, dice: random.Random) -> str:
-    """Backs a stopped server's store up the first time. Every later time, it restores or loses the store."""
-    store = Path(STORES[name])
+def store_of(name: str) -> Path:
+    """The folder of a server's store. It does not exist if that server has none of its own."""
+    return Path("database/data" if name == "database" else f"store-{name.removeprefix('gateway-')[:-1]}")
+
+
+def harm(name: str, dice: random.Random) -> Iterator[str]:
+    """Harms the store and the key file of a stopped server, if it has them."""
+    keys = Path(name, "key-file")
+    if store_of(name).exists():
+        yield go_back(store_of(name), dice)
+    if keys.exists():
+        yield go_back(keys, dice) if dice.random() < 0.5 else damage(keys, dice)
+
+
+def damage(folder: Path, dice: random.Random) -> str:
+    """Cuts each file of a key file short, or changes a few of its bytes."""
+    for file in (path for path in folder.rglob("*") if path.is_file() and path.name != "identity"):
+        content = bytearray(file.read_bytes())
+        for place in dice.sample(range(len(content)), min(len(content), 3)):
+            content[place] ^= 1 + dice.randrange(255)
+        file.write_bytes(content[: dice.choice([len(content), len(content) // 2])])
+    return f"damaged {folder}"
+
+
+def go_back(store: Path, dice: random.Random) -> str:
+    """Backs a folder up the first time. Every later time, it restores or loses it."""
     backup = store.with_suffix(".backup")
     if not backup.exists():
         subprocess.run(["cp", "-a", store, backup], check=True)
         return f"backed up {store}"
     shutil.rmtree(store)
-    if name != "database" and dice.random() < 0.3:
+    if store != store_of("database") and dice.random() < 0.3:
         return f"lost {store}"
     subprocess.run(["cp", "-a", backup, store], check=True)
     return f"restored {store}"
@@ -35,6 +57,9 @@ def call_off(network: Network, bank: Bank) -> Iterator[str]:
     """Voids the sequence that the bank's next order gets. The orders are too large to move any money."""
     account = str(accounts_of(bank.number)[0])
     body = json.dumps({"from": account, "to": account, "amount": "1" + "0" * 12, "currency": "EUR"})
+    # Each gateway has its own sequences.
+    bank = copy.copy(bank)
+    bank.ports = bank.ports[:1]
     # A gateway that fences first passes the void by.
     for attempt in range(5):
         last = json.loads(bank.call("/v1/payments", body, f"before-void-{attempt}").got)["sequence"]
@@ -95,15 +120,16 @@ def read_again(bank: Bank) -> Iterator[str]:
 
 
 def check(network: Network, banks: list[Bank]) -> Iterator[str]:
-    """Loses every store, asks about every order that had an outcome, and repeats it and every message."""
+    """Loses every store and key file, looks up and repeats each decided order, and repeats every message."""
     for bank in banks:
         yield from call_off(network, bank)
     gateways = [server for name, server in network.processes.items() if name.startswith("gateway")]
     for gateway in gateways:
         gateway.kill()
-        if gateway.name in STORES:
-            shutil.rmtree(STORES[gateway.name])
-    subprocess.run(["psql", "-Xq", network.database, "-c", "DROP TABLE epochal_gateway"], check=True)
+        for folder in (store_of(gateway.name), Path(gateway.name, "key-file")):
+            shutil.rmtree(folder, ignore_errors=True)
+    for database in network.databases.values():
+        psql(database, "DROP TABLE epochal_gateway")
     for gateway in gateways:
         gateway.start()
     for bank in banks:

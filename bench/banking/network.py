@@ -19,10 +19,13 @@ BANKS = range(3)
 # A bank's first account is its settlement account. Its last is so small that payments from it are refused.
 OPENING = [500_000_000, 100_000_000, 20_000]
 LEAVER, JOINER, SILENT = 3, 4, 5
+# The other bank stays on permanent tags.
+WITH_KEY_FILES = (0, 2)
 BICS = {0: "BANKFRPP", 1: "BANKDEFF", 2: "BANKITMM", SILENT: "BANKESMM"}
 GATEWAY = """listen = "127.0.0.1:{port}"
 tls = {{ certificate = "tls.pem", key = "tls.key" }}
 store = "{store}"
+{key_file}
 decryption_keys = ["details-{bank}.key"]
 
 [[callers]]
@@ -45,6 +48,10 @@ def wait_for(what: str, look: Callable[[], T | None], seconds: float = 180) -> T
             raise TimeoutError(f"gave up waiting for {what}")
         time.sleep(0.2)
     return found
+
+
+def psql(database: str, statement: str) -> None:
+    subprocess.run(["psql", "-Xq", database, "-c", statement], check=True)
 
 
 class Process:
@@ -84,14 +91,17 @@ class Process:
 class Network:
     """All of it lives in the present folder, on a hundred ports from `port` on."""
 
-    def __init__(self, epochal: Path, port: int, cutoff: int) -> None:
+    def __init__(self, epochal: Path, port: int, cutoff: int, gateways: list[int]) -> None:
         self.cutoff, self.joiner_has_client = cutoff, threading.Event()
         self.epochal, self.port, self.hooks_port = epochal, port, port + 61
         self.processes: dict[str, Process] = {}
-        self.database = f"postgres://bank@localhost:{port + 60}/postgres?sslmode=require"
-        self.gateway_ports = [[port + 50, port + 51], [port + 52], [port + 53]]
+        self.gateway_ports = [[port + 70 + 10 * bank + n for n in range(gateways[bank])] for bank in BANKS]
+        self.databases = {bank: self.database(f"bank{bank}") for bank in BANKS if gateways[bank] > 1}
         self.tokens = [secrets.token_hex(32) for _ in BANKS]
         self.hook_secret = secrets.token_bytes(32)
+
+    def database(self, name: str) -> str:
+        return f"postgres://bank@localhost:{self.port + 60}/{name}?sslmode=require"
 
     def run(self, command: str, bank: int = 0) -> list[Any]:
         words = [str(self.epochal), *shlex.split(command), "--json"]
@@ -138,11 +148,11 @@ class Network:
         subprocess.run(certificate.split(), check=True, capture_output=True)
         os.environ["SSL_CERT_FILE"] = str(Path("tls.pem").resolve())
         Path("hook.secret").write_bytes(base64.b64encode(self.hook_secret))
-        stores = [self.start_database(), "store-1", "store-2"]
+        self.start_database()
         for bank in BANKS:
-            self.open_bank(bank, digest, stores[bank])
+            self.open_bank(bank, digest, self.databases.get(bank, f"store-{bank}"))
 
-    def start_database(self) -> str:
+    def start_database(self) -> None:
         initdb = Path(shutil.which("initdb") or max(Path("/usr/lib/postgresql").glob("*/bin/initdb")))
         user = "nobody" if os.geteuid() == 0 else None
         os.environ["PGPASSWORD"] = secrets.token_hex(16)
@@ -161,7 +171,8 @@ class Network:
         self.processes["database"] = Process("database", server, user)
         log = Path("database.log")
         wait_for("the database", lambda: "ready to accept" in log.read_text())
-        return self.database
+        for bank in self.databases:
+            psql(self.database("postgres"), f"CREATE DATABASE bank{bank}")
 
     def open_bank(self, bank: int, digest: str, store: str) -> None:
         operator = f"--as {bank} --key operator-{bank}.key"
@@ -177,7 +188,7 @@ class Network:
         Path(f"core-{bank}.token").write_text(self.tokens[bank])
         endpoints = [f"https://127.0.0.1:{self.port + 10 + (bank + n) % JOINER}" for n in range(JOINER)]
         for site, port in enumerate(self.gateway_ports[bank]):
-            name = f"gateway-{bank}{'ab'[site]}"
+            name = f"gateway-{bank}{'abcdefghij'[site]}"
             profile = {
                 "endpoints": endpoints,
                 "digest": digest,
@@ -189,7 +200,10 @@ class Network:
             Path(name).mkdir()
             lines = [f"{setting} = {json.dumps(value)}\n" for setting, value in profile.items()]
             Path(name, "epochal.toml").write_text("".join(lines))
-            config = GATEWAY.format(port=port, store=store, bank=bank, hooks=self.hooks_port)
+            key_file = f'key_file = "{name}/key-file"' * (bank in WITH_KEY_FILES)
+            config = GATEWAY.format(
+                port=port, store=store, key_file=key_file, bank=bank, hooks=self.hooks_port
+            )
             Path(f"{name}.toml").write_text(config)
             self.serve(name, f"gateway --config {name}.toml --profile {name}/epochal.toml")
 

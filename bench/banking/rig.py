@@ -33,6 +33,7 @@ def parser(description: str | None) -> argparse.ArgumentParser:
 
     common = argparse.ArgumentParser(description=description)
     common.add_argument("--store", choices=["folder", "postgres"], default="folder")
+    common.add_argument("--key-file", action="store_true", help="in place of permanent tags")
     common.add_argument("--round-trip-ms", type=float, default=2, help="to PostgreSQL, and to a receiver")
     common.add_argument("--cores", default="0-3", help="the gateways' cores; run this script on others")
     common.add_argument("--port", type=int, default=free_port(), help="the first of 60 ports")
@@ -92,6 +93,7 @@ class Rig:
     def __init__(self, options: argparse.Namespace, running: ExitStack) -> None:
         self.options, self.running = options, running
         self.epochal = str(options.epochal or options.build / "epochal")
+        self.stores: dict[int, str] = {}
         self.ports = iter(range(options.port + 40, options.port + 60))
         line = f"localnet --no-gateway --epoch-length 1h --listen 127.0.0.1:{options.port} --json"
         self.localnet = self.start([self.epochal, *line.split()], lines=2)[0]
@@ -139,10 +141,13 @@ class Rig:
 
     def gateway(self, bank: int, profile: str = "localnet/epochal.toml", caller: str = "") -> Gateway:
         """Starts one for the client with the bank's number. `caller` is more of its one caller's settings."""
-        folder = Path(f"store-{bank}")
-        store = self.postgres(folder) if self.options.store == "postgres" else folder
+        port = next(self.ports)
+        if self.options.store == "postgres" and bank not in self.stores:
+            self.stores[bank] = self.postgres(Path(f"store-{bank}"))
+        store = self.stores.get(bank, f"store-{port}")
         Path(f"{bank}.toml").write_text(
-            f'listen = "127.0.0.1:{next(self.ports)}"\nadmin_listen = "127.0.0.1:{next(self.ports)}"\n'
+            (f'key_file = "keys-{port}"\n' if self.options.key_file else "")
+            + f'listen = "127.0.0.1:{port}"\nadmin_listen = "127.0.0.1:{next(self.ports)}"\n'
             f'store = "{store}"\ndecryption_keys = ["localnet/encryption-{bank}.key"]\n'
             f'[[callers]]\nname = "load"\ntoken_file = "token"\nclients = [{bank}]\n{caller}\n'
         )

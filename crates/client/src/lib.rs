@@ -69,6 +69,8 @@ mod heads;
 #[cfg(feature = "transport")]
 mod imported;
 #[cfg(feature = "transport")]
+mod key_book;
+#[cfg(feature = "transport")]
 mod limits;
 #[cfg(feature = "transport")]
 mod notes;
@@ -120,6 +122,7 @@ pub use {
     feed_page::FeedEntry,
     follower::Follower,
     imported::{import_operation, imported_from, imported_sequence},
+    key_book::VerifiedBook,
     notes::{AccountLimits, Allowance},
     opening::{Profile, ProfileError, Session},
     outbox::{Imported, OldFolders, Outbox, OutboxError, Pick, UsedTwice, reference_of},

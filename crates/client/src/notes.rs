@@ -168,7 +168,7 @@ impl Client {
         stream::iter(pages).map(read).buffered(READS_AT_ONCE).try_concat().await
     }
 
-    async fn records(
+    pub(crate) async fn records(
         &self,
         addresses: Range<u64>,
         deadline: Duration,

@@ -103,7 +103,7 @@ impl Client {
     }
 
     /// The proof of a sender's window, and the verified ledger head to hold it against.
-    async fn slot(
+    pub(crate) async fn slot(
         &self,
         sender: Sender,
         seen: Position,

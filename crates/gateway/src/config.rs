@@ -27,13 +27,18 @@ pub struct Config {
     /// that order then waits, while `/health` passes. Turn it on if other programs sign as the same client (journal 2801).
     #[serde(default)]
     pub(crate) shares_client: bool,
+    /// The folder of this gateway's own copy of its client's keys. With one, and under protocol version 4, a key costs the ledger no
+    /// lasting state and no quota, a batch shares signatures, and a look-up needs no fence. It is off because the first use moves the
+    /// client for good, and a gateway then takes no order until it has every key. Turn it on for a bank that would outgrow its quota
+    /// of permanent tags, or that sends batches (journal 2781).
+    pub(crate) key_file: Option<PathBuf>,
     /// Its stores in the networks from whose exports this one was founded. Only the import reads them.
     #[serde(default)]
     pub(crate) former_stores: Vec<Place>,
-    /// The folders of those exports, which show whether those stores are behind.
+    /// The folders of those exports, which show whether those stores are behind, and have the key book's latest records.
     #[serde(default)]
     pub(crate) former_exports: Vec<PathBuf>,
-    /// The code of a list of old keys that the import cannot find, which are to count as new.
+    /// The code of a list of old keys that the import or the key file cannot find, which are to count as new.
     pub(crate) give_up_keys: Option<String>,
     /// The ids of callers that have left for good, and whose keys no present caller repeats.
     #[serde(default)]
@@ -123,7 +128,7 @@ impl Config {
         let mut config: Self = toml::from_str(text)?;
         config.check()?;
         let mut paths = Vec::from_iter(&mut config.decryption_keys);
-        paths.extend(&mut config.former_exports);
+        paths.extend(config.former_exports.iter_mut().chain(&mut config.key_file));
         paths.extend(config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
         for place in config.former_stores.iter_mut().chain([&mut config.store]) {
             if let Place::Folder(store) = place {

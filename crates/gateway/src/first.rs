@@ -1,13 +1,14 @@
 //! Finds the request that decided a key, from one that only points to it.
 //!
-//! A repeated request names the first with its tag. That may be an import, which names a request from before there were tags.
+//! A repeat or the key file names the first request with the key's tag. That may be an import, which names a request from before there were tags.
 
 use epochal_client::{Client, VerifiedReceipt, import_operation, imported_sequence};
-use epochal_protocol::{KeyTag, Outcome, RequestId, Sequence, Time};
+use epochal_protocol::{KeyTag, Operation, Outcome, RequestId, Sequence, Time};
 
 use crate::error::Error;
 use crate::ledger::receipt_unless_missing;
 use crate::signed::{Draft, Signed, request_of};
+use crate::signer::unsigned;
 use crate::tag::{FAR, Trailer};
 
 /// What an import says of the sequence that it names. Its deadline has this number, above [`FAR`].
@@ -32,18 +33,28 @@ impl Origin {
     }
 }
 
-/// The key's first request, given the receipt of any request with its tag. It is [in doubt](Error::InDoubt) if that cannot be read.
-pub async fn follow(client: &Client, mut receipt: VerifiedReceipt) -> Result<Signed, Error> {
-    let id = request_of(&receipt).id();
-    if let &Outcome::Repeated { first } = receipt.outcome() {
-        if let Some(old) = first.0.checked_sub(Outcome::INHERITED) {
-            return Err(in_an_earlier_network(old));
-        }
-        receipt = read(client, RequestId { sequence: first, ..id }).await?;
+/// The key's first request, given the sequence that used its tag. It is [in doubt](Error::InDoubt) if that cannot be read.
+pub async fn follow(client: &Client, first: RequestId, tag: KeyTag) -> Result<Signed, Error> {
+    follow_from(client, &read(client, first).await?, tag).await
+}
+
+/// The same, given that sequence's receipt.
+pub async fn follow_from(client: &Client, receipt: &VerifiedReceipt, tag: KeyTag) -> Result<Signed, Error> {
+    let (request, id) = (request_of(receipt), request_of(receipt).id());
+    let Some(index) = request.tags().position(|it| it == tag) else {
+        return Err(Error::Unavailable(format!(
+            "sequence {} does not have the key that it is said to have used",
+            id.sequence
+        )));
+    };
+    if let Some((_, mut transfers)) = request.plain_transfers().filter(|_| request.transfer_count() > 1) {
+        let alone =
+            Operation::Transfers { all_or_nothing: false, transfers: Vec::from_iter(transfers.nth(index)) };
+        let trailer = request.deadline().map(|deadline| Trailer { deadline, tag });
+        return Ok(Signed::of_item(None, unsigned(id, &alone, trailer)?, receipt, index as u32));
     }
-    let request = request_of(&receipt);
     match (imported_sequence(&request.operation()), request.deadline()) {
-        (None, _) => Ok(Signed::read_from(&receipt)),
+        (None, _) => Ok(Signed::read_from(receipt)),
         (Some(sequence), Some(it)) if it == Origin::Here.deadline() => {
             Ok(Signed::read_from(&read(client, RequestId { sequence, ..id }).await?))
         }
@@ -57,6 +68,9 @@ pub async fn follow(client: &Client, mut receipt: VerifiedReceipt) -> Result<Sig
 
 /// The receipt of a request that had the key.
 pub async fn read(client: &Client, id: RequestId) -> Result<VerifiedReceipt, Error> {
+    if let Some(old) = id.sequence.0.checked_sub(Outcome::INHERITED) {
+        return Err(in_an_earlier_network(old));
+    }
     receipt_unless_missing(client, id).await?.ok_or_else(|| {
         Error::InDoubt(format!(
             "this key is used, and no endpoint has the entry of its sequence {}. Nothing more is paid under this key; ask again, \

@@ -28,6 +28,7 @@ use crate::events::pruning::Pruner;
 use crate::events::stream::Stream;
 use crate::events::{Cursor, Event, Events};
 use crate::import::Importer;
+use crate::key_file;
 use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
 use crate::metrics::Metrics;
 use crate::order::Status;
@@ -117,7 +118,8 @@ impl Gateway {
         let sealing = ledger.clone();
         tasks.spawn(async move { sealing.sealer.erase_old_keys().await });
         let signer = Signer::new(network, sender, key);
-        let outbox = Outbox::start(store.clone(), client, signer, metrics.clone(), tasks).await?;
+        let key_file = key_file::start(config, (&client, id), &store, &metrics, tasks)?;
+        let outbox = Outbox::start(store.clone(), client, signer, key_file, metrics.clone(), tasks).await?;
         let stream = Arc::new(Stream::new(store.clone(), ledger.clone()));
         let whole_bank = Caller::whole_bank(&callers.all, id);
         let (records, writer) = Records::new(store.clone());

@@ -16,6 +16,7 @@ use utoipa::ToSchema;
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::Gateway;
+use crate::tag::CALLED_OFF;
 use crate::timer::within;
 
 /// An answer begins once it has so many bytes, or is whole. Until then a failure can still be told as one.
@@ -102,7 +103,7 @@ pub struct Problem {
     message: String,
 }
 
-/// After `unavailable` (503), an order may yet be carried out, so repeat the call. After any other, the call has sent nothing.
+/// After `unavailable` (503), an order may yet be carried out, so repeat the call. After any other, the call has sent nothing that can be carried out.
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum ProblemCode {
@@ -112,26 +113,38 @@ enum ProblemCode {
     NotFound,
     KeyReused,
     InDoubt,
+    CalledOff,
     Unavailable,
+}
+
+impl Problem {
+    /// An error's status and body.
+    pub fn of(error: Error) -> (StatusCode, Self) {
+        let (status, code) = match error {
+            Error::Invalid(_) => (StatusCode::BAD_REQUEST, ProblemCode::Invalid),
+            Error::Unauthorized => (StatusCode::UNAUTHORIZED, ProblemCode::Unauthorized),
+            Error::Forbidden(_) => (StatusCode::FORBIDDEN, ProblemCode::Forbidden),
+            Error::NotFound(_) => (StatusCode::NOT_FOUND, ProblemCode::NotFound),
+            Error::Ended(CALLED_OFF) => {
+                let message = "the key was called off, and nothing is carried out under it".into();
+                return (StatusCode::GONE, Self { error: ProblemCode::CalledOff, message });
+            }
+            Error::KeyReused | Error::Ended(_) => (StatusCode::UNPROCESSABLE_ENTITY, ProblemCode::KeyReused),
+            Error::InDoubt(_) => (StatusCode::CONFLICT, ProblemCode::InDoubt),
+            Error::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, ProblemCode::Unavailable),
+        };
+        (status, Self { error: code, message: error.to_string() })
+    }
 }
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
-        let (status, error, header) = match self {
-            Self::Invalid(_) => (StatusCode::BAD_REQUEST, ProblemCode::Invalid, None),
-            Self::Unauthorized => {
-                (StatusCode::UNAUTHORIZED, ProblemCode::Unauthorized, Some((WWW_AUTHENTICATE, "Bearer")))
-            }
-            Self::Forbidden(_) => (StatusCode::FORBIDDEN, ProblemCode::Forbidden, None),
-            Self::NotFound(_) => (StatusCode::NOT_FOUND, ProblemCode::NotFound, None),
-            Self::KeyReused | Self::Ended(_) => {
-                (StatusCode::UNPROCESSABLE_ENTITY, ProblemCode::KeyReused, None)
-            }
-            Self::InDoubt(_) => (StatusCode::CONFLICT, ProblemCode::InDoubt, None),
-            Self::Unavailable(_) => {
-                (StatusCode::SERVICE_UNAVAILABLE, ProblemCode::Unavailable, Some((RETRY_AFTER, "1")))
-            }
+        let (status, problem) = Problem::of(self);
+        let header = match status {
+            StatusCode::UNAUTHORIZED => Some((WWW_AUTHENTICATE, "Bearer")),
+            StatusCode::SERVICE_UNAVAILABLE => Some((RETRY_AFTER, "1")),
+            _ => None,
         };
-        (status, AppendHeaders(header), Json(Problem { error, message: self.to_string() })).into_response()
+        (status, AppendHeaders(header), Json(problem)).into_response()
     }
 }

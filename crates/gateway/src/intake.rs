@@ -1,19 +1,21 @@
 //! The [`Gateway`]'s calls that take an idempotency key.
 
+use std::pin::Pin;
 use std::time::Duration;
 
 use epochal_protocol::{Operation, Refusal};
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use tokio::time::Instant;
 
 use crate::caller::Caller;
 use crate::drafting::{Drafter, fingerprint};
 use crate::error::Error;
 use crate::gateway::{Gateway, SHARED};
-use crate::order::{Ending, Kind, Order, State, Status};
+use crate::order::{Ending, Grouping, Kind, Order, State, Status};
 use crate::outbox::{Certainty, Standing};
-use crate::past::Mark;
-use crate::signed::{Draft, Keyed, Signed};
-use crate::tag::{Purpose, default_reference};
+use crate::signed::{Draft, Keyed, Signed, Terms};
+use crate::tag::{CALLED_OFF, Purpose, default_reference, lone_tag};
 
 const MAX_KEY_BYTES: usize = 255;
 
@@ -29,11 +31,64 @@ impl Gateway {
         wait: Duration,
     ) -> Result<Status, Error> {
         let call = Call::new(self, caller, key, Instant::now() + wait)?;
-        let standing = match call.draft(order).await {
-            Ok(draft) => self.outbox().place(&call.key, draft, call.until).await?,
-            Err(error) => Box::pin(call.without_a_draft(error)).await?,
+        let (terms, standing) = match call.draft(order).await {
+            Ok(draft) => (draft.terms, self.outbox().place(&call.key, draft, call.until).await?),
+            Err(error) => (None, Box::pin(call.without_a_draft(error)).await?),
         };
-        call.answer(order, standing).await
+        call.answer(order, terms, standing).await
+    }
+
+    /// What [`Self::submit`] gives for each, in the same order. With a key file, payments that have no details share requests.
+    pub async fn submit_all(
+        &self,
+        caller: &Caller,
+        orders: Vec<(String, Order)>,
+        grouping: Grouping,
+        wait: Duration,
+    ) -> Vec<Result<Status, Error>> {
+        let until = Instant::now() + wait;
+        let calls = Vec::from_iter(
+            orders.iter().map(|(key, order)| Ok((Call::new(self, caller, key, until)?, order))),
+        );
+        let sound = || calls.iter().flatten();
+        let (mut drafts, mut drafted) = (Vec::with_capacity(calls.len()), Vec::with_capacity(calls.len()));
+        for ((call, _), draft) in
+            sound().zip(mostly_ready(sound().map(|(call, order)| call.draft(order))).await)
+        {
+            drafted.push(draft.as_ref().map(|draft| draft.terms).map_err(Error::clone));
+            drafts.extend(draft.ok().map(|draft| (&call.key, draft)));
+        }
+        let placing = self.outbox().place_all(drafts, grouping, until);
+        let flawed =
+            sound().zip(&drafted).filter_map(|((call, _), it)| Some(call.without_a_draft(it.clone().err()?)));
+        let (placed, found) = tokio::join!(placing, join_all(Vec::from_iter(flawed)));
+        let (mut placed, mut found) = (placed.into_iter(), found.into_iter());
+        let answers = sound().zip(drafted).map(|((call, order), terms)| {
+            let standing = if terms.is_ok() { placed.next() } else { found.next() }.expect("each has one");
+            async move { call.answer(order, terms.unwrap_or_default(), standing?).await }
+        });
+        let mut answers = mostly_ready(answers).await.into_iter();
+        let answer = |call: &Result<_, Error>| match call {
+            Ok(_) => answers.next().expect("each has one"),
+            Err(error) => Err(error.clone()),
+        };
+        calls.iter().map(answer).collect()
+    }
+
+    /// Makes sure that nothing is carried out under a key of the caller's own from now on, whether it is pending or unknown.
+    ///
+    /// It gives the key's order if that had an outcome first.
+    pub async fn call_off(&self, caller: &Caller, key: &str) -> Result<Option<Status>, Error> {
+        caller.check_may_order()?;
+        if key.starts_with(SHARED) {
+            return Err(Error::Invalid("an idempotency key is printable ASCII".into()));
+        }
+        let call = Call::new(self, caller, key, Instant::now())?;
+        match call.shown(&self.outbox().call_off(&call.key).await?.into()).await {
+            Err(Error::Ended(_)) if self.outbox().has_lost_keys().await? => Err(maybe_given_up()),
+            Err(Error::Ended(_)) => Ok(None),
+            status => status.map(Some),
+        }
     }
 
     /// How the order with this key stands. It waits as [`Self::submit`] does.
@@ -83,9 +138,7 @@ impl Gateway {
     pub async fn look_up(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Status, Error> {
         match self.status(caller, key, wait).await? {
             Some(status) => Ok(status),
-            None if self.outbox().gate.pass().await?.has(&Mark::Keyless) => Err(Error::InDoubt(
-                "some keys of an earlier release were given up, and this may be one of them".into(),
-            )),
+            None if self.outbox().has_lost_keys().await? => Err(maybe_given_up()),
             None => Err(Error::NotFound(format!(
                 "the caller `{}` has no order with the key `{key}`",
                 caller.name()
@@ -116,6 +169,31 @@ impl Gateway {
     pub fn hindrance(&self) -> Option<String> {
         self.outbox().hindrance()
     }
+}
+
+fn maybe_given_up() -> Error {
+    Error::InDoubt("some keys were given up, and this may be one of them".into())
+}
+
+/// The results of futures of which few ever wait. Only those are put on the heap.
+pub(crate) async fn mostly_ready<F: Future>(futures: impl Iterator<Item = F>) -> Vec<F::Output> {
+    let (mut results, mut waiting, mut slot) = (Vec::new(), Vec::new(), None::<Pin<Box<F>>>);
+    for future in futures {
+        let mut future = match slot.take() {
+            Some(mut used) => {
+                used.set(future);
+                used
+            }
+            None => Box::pin(future),
+        };
+        results.push(future.as_mut().now_or_never());
+        match results.last() {
+            Some(None) => waiting.push(future),
+            _ => slot = Some(future),
+        }
+    }
+    let mut late = join_all(waiting).await.into_iter();
+    results.into_iter().map(|it| it.unwrap_or_else(|| late.next().expect("each has a result"))).collect()
 }
 
 /// One call about one key.
@@ -159,7 +237,18 @@ impl<'a> Call<'a> {
     }
 
     /// What to tell the caller of this order, if the key stands so.
-    async fn answer(&self, order: &Order, standing: Standing) -> Result<Status, Error> {
+    async fn answer(
+        &self,
+        order: &Order,
+        terms: Option<Terms>,
+        mut standing: Standing,
+    ) -> Result<Status, Error> {
+        let signed = &mut standing.signed;
+        if let (None, Some(logged), Some(_)) = (signed.terms, signed.state.logged(), terms)
+            && self.purpose(signed) == Some(Purpose::End(CALLED_OFF))
+        {
+            (signed.terms, signed.state) = (terms, State::CalledOff(logged));
+        }
         match self.check_carries(&standing.signed, order).await {
             // A pending request may itself be a repeat, and then does not say what the key stands for.
             Err(Error::KeyReused) if standing.signed.state == State::Pending => {
@@ -172,16 +261,21 @@ impl<'a> Call<'a> {
 
     async fn look_up(&self, certainty: Certainty) -> Result<Option<Status>, Error> {
         let Some(standing) = self.find(certainty).await? else { return Ok(None) };
-        let (status, signed) = (self.status(&standing).await?, &standing.signed);
+        self.shown(&standing).await.map(Some)
+    }
+
+    /// The status for a caller who has named only the key.
+    async fn shown(&self, standing: &Standing) -> Result<Status, Error> {
+        let (status, signed) = (self.status(standing).await?, &standing.signed);
         // With only a part of a tag to match, a caller could search for a key that matches another caller's request.
         let is_sure = signed.terms.is_some()
-            || signed.request.tag() == Some(self.key.tag.whole)
+            || lone_tag(&signed.request) == Some(self.key.tag.whole)
             || matches!(self.purpose(signed), Some(Purpose::Order(None) | Purpose::CallOff));
         if !is_sure && !self.reaches(&status).await? {
             let why = "the order with this key is of an account that the caller no longer has; repeat the order itself";
             return Err(Error::Forbidden(why.into()));
         }
-        Ok(Some(status))
+        Ok(status)
     }
 
     /// An order under a shared key is shown only to those who reach its account.

@@ -7,6 +7,7 @@
 //! | `outbox` | sending each key's order until it has an outcome, sequences, the journal of pending orders, and look-ups |
 //! | `tag`, `owners` | the hash by which the ledger knows each request's key, and the callers that own keys |
 //! | `signed`, `first`, `logged_order` | a key's request, and what the ledger says of a key and of its order |
+//! | `key_file` | the proved copy of the client's keys, if the ledger keeps only their digest |
 //! | `import`, `past` | giving the ledger the keys of earlier releases, and the marks which say that this is done |
 //! | `events` | the durable stream, copied from proved feeds |
 //! | `ledger` | proved facts that are kept in memory |
@@ -35,6 +36,7 @@ mod import;
 mod intake;
 mod iso;
 mod json;
+mod key_file;
 mod ledger;
 mod logged_order;
 mod metrics;
@@ -58,6 +60,6 @@ pub use events::{Cursor, Event, Events};
 pub use gateway::{Balance, Gateway, Identity};
 pub use json::openapi;
 pub use ledger::Ledger;
-pub use order::{Action, Ending, Kind, Logged, Money, Order, Payee, State, Status};
+pub use order::{Action, Ending, Grouping, Kind, Logged, Money, Order, Payee, State, Status};
 pub use server::Server;
 pub use store::records::Records;

@@ -13,6 +13,8 @@ pub struct Metrics {
     pub journaled: Counter,
     pub questions: Counter,
     pub fences: Counter,
+    pub keys: Gauge,
+    pub behind: Counter,
     pub settling: Histogram,
     pub overdue: Gauge,
     pub events: Counter,
@@ -47,6 +49,13 @@ impl Metrics {
                 Counter::default(),
             ),
             fences: add(to, "fences", "Fences that this gateway has committed", Counter::default()),
+            keys: add(to, "keys", "The keys in the key file", Gauge::default()),
+            behind: add(
+                to,
+                "behind",
+                "Orders that the ledger sent back to be checked again",
+                Counter::default(),
+            ),
             settling: add(to, "settling_seconds", "The time from taking an order to its receipt", times()),
             overdue: add(
                 to,

@@ -78,6 +78,15 @@ impl From<Action> for Order {
     }
 }
 
+/// Which payments of a batch may share a request, and so an entry and a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Grouping {
+    /// Those to one account, so that a payee's receipt shows it nothing of other payees.
+    ByPayee,
+    /// Any of them.
+    Mixed,
+}
+
 /// Which action an order has.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize, utoipa::ToSchema,
@@ -133,7 +142,7 @@ pub enum State {
     Done(Logged),
     /// The ledger refused it.
     Refused(Logged, Refusal),
-    /// A void got its sequence, and the log has since recorded that under its key.
+    /// Its caller called it off, or a void got its sequence, and the log has recorded that under its key.
     CalledOff(Logged),
 }
 

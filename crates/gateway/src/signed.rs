@@ -139,6 +139,16 @@ impl Signed {
         Self { terms, request, state, index: 0 }
     }
 
+    /// One of the orders that a receipt decides. If it shared its request, this one is either that request or its own part of it.
+    pub fn of_item(terms: Option<Terms>, request: Request, receipt: &VerifiedReceipt, index: u32) -> Self {
+        let state = match (receipt.request().transfer_count(), refusal_of(receipt, index)) {
+            (0 | 1, _) => state_of(receipt),
+            (_, Some(why)) => State::Refused(logged(receipt), why),
+            (_, None) => State::Done(logged(receipt)),
+        };
+        Self { terms, request, state, index }
+    }
+
     /// Whether its request can be sent as it is.
     pub fn is_signed(&self) -> bool {
         !self.request.bytes().ends_with(&Signature::ZERO.0)
@@ -185,6 +195,17 @@ pub fn sequence_of(receipt: &VerifiedReceipt) -> u64 {
 
 pub fn request_of(receipt: &VerifiedReceipt) -> &Request {
     receipt.entry.request().expect("a sequence's entry is a request").0
+}
+
+/// Why the ledger refused the order at this index, if it did.
+pub fn refusal_of(receipt: &VerifiedReceipt, index: u32) -> Option<Refusal> {
+    match receipt.outcome() {
+        Outcome::Refused(why) => Some(*why),
+        Outcome::PartlyRefused(all) => {
+            all.binary_search_by_key(&index, |&(at, _)| at).ok().map(|nth| all[nth].1)
+        }
+        _ => None,
+    }
 }
 
 fn logged(receipt: &VerifiedReceipt) -> Logged {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use aws_lc_rs::signature::Ed25519KeyPair;
 use epochal_client::SigningKey;
 use epochal_protocol::{
-    NetworkId, Operation, PublicKey, Request, RequestId, Sender, Sequence, Signature, SigningDomain,
+    KeyTag, NetworkId, Operation, Position, PublicKey, Request, RequestId, Sender, Sequence, Signature,
+    SigningDomain, Time,
 };
 use tokio::sync::Semaphore;
 
@@ -68,6 +69,18 @@ impl Signer {
     ) -> Result<Request, Error> {
         assert!(trailer.is_some() || !is_order(operation), "an order with no tag could pay twice");
         self.sign_body(body(self.id(sequence), operation, trailer)).await
+    }
+
+    /// Signs for the key book. The caller's key file must have had none of the tags, and been complete through that position.
+    pub async fn sign_for_book(
+        &self,
+        sequence: u64,
+        operation: &Operation,
+        deadline: Time,
+        (checked_through, tags): (Position, &[KeyTag]),
+    ) -> Result<Request, Error> {
+        self.sign_body(Request::body_for_book(self.id(sequence), operation, deadline, checked_through, tags))
+            .await
     }
 
     pub async fn sign_fence(&self, sequence: u64) -> Result<Request, Error> {

@@ -26,6 +26,9 @@ pub const WITHHOLDINGS: &str = "iso20022/withhold/";
 /// These begin the shared keys that are made from the numbers of holds, which each network counts anew.
 const BY_HOLD: [&str; 3] = [ACCEPTANCES, WITHHOLDINGS, "iso20022/say/"];
 
+/// The code with which a caller ends a key that it calls off.
+pub const CALLED_OFF: u8 = u8::MAX;
+
 /// The start of the year 9000, in microseconds. A deadline from then on means none.
 pub const FAR: u64 = 221_845_392_000_000_000;
 const OWNER_BITS: u32 = 14;
@@ -61,9 +64,9 @@ pub struct Trailer {
 }
 
 impl Trailer {
-    /// That of a request, if it has a tag.
+    /// That of a request, if it has one tag.
     pub fn of(request: &Request) -> Option<Self> {
-        Some(Self { deadline: request.deadline()?, tag: request.tag()? })
+        Some(Self { deadline: request.deadline()?, tag: lone_tag(request)? })
     }
 
     /// That of a void which only asks whether a tag is used, since it is late. No two are alike, so none gets an earlier one's receipt.
@@ -169,7 +172,7 @@ impl Tag {
 
     /// What a request does with this key, if it has this tag or is release 486dc0ef's for the key.
     pub fn purpose_of(self, request: &Request) -> Option<Purpose> {
-        let is_own = match request.tag() {
+        let is_own = match lone_tag(request) {
             Some(tag) => tag == self.whole,
             None => request.nonce()? == self.nonce && self.fits_deadline(request.deadline()?, 0),
         };
@@ -178,7 +181,7 @@ impl Tag {
 
     /// The same, whoever owns the key.
     pub fn purpose_for_any_owner(self, request: &Request) -> Option<Purpose> {
-        let fits = match request.tag() {
+        let fits = match lone_tag(request) {
             Some(tag) => tag.0[8..12] == self.whole.0[8..12],
             None => self.fits_deadline(request.deadline()?, OWNER_BITS),
         };
@@ -205,6 +208,12 @@ impl Tag {
             Some(_) => Some(Purpose::Order(None)),
         }
     }
+}
+
+/// A request's tag if it has just one, whether that is permanent or for the key book.
+pub fn lone_tag(request: &Request) -> Option<KeyTag> {
+    let mut tags = request.tags();
+    tags.next().filter(|_| tags.next().is_none())
 }
 
 /// The first bytes of a value's hash.

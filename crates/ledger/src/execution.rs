@@ -27,7 +27,7 @@ use crate::postings::FeedGrowth;
 use crate::registry::REMOVED_FROM_VERSION;
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Effects, PageHashes};
-use crate::{lists, parallel, simd_hash, tags};
+use crate::{key_books, lists, parallel, simd_hash, tags};
 
 /// How many requests, or transfers, have their records prefetched together: enough to keep a disk busy, and few enough that
 /// the records are still in the processor's caches when they are used.
@@ -290,11 +290,19 @@ impl<'a> Run<'a> {
         let opened = self.context.registry.accounts;
         let accounts = batch.transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
         self.context.state.prefetch(accounts.filter(|account| account.0 < opened).filter_map(address_of))?;
-        let tagged = batch.admitted.iter().filter_map(|it| it.request.senders_tag());
+        let tagged =
+            batch.admitted.iter().flat_map(|it| it.request.tags().map(|tag| (it.request.id().sender, tag)));
         let mut searches = tags::descend(&mut self.context, tagged)?.into_iter();
         for Admitted { request, transfers, action } in batch.admitted.drain(..) {
-            let ruled = request.tag().and_then(|tag| self.use_tag(request, tag, searches.next()).transpose());
-            self.enter(request, &batch.transfers[transfers], action, ruled)?;
+            let (transfers, position) = (&batch.transfers[transfers], self.next_position());
+            let ruled = match (request.tag(), request.booked_keys()) {
+                (Some(tag), _) => self.use_tag(request, tag, searches.next()),
+                (_, Some(keys)) => {
+                    key_books::rule(&mut self.context, (request, keys), transfers, position, &mut searches)
+                }
+                _ => Ok(None),
+            };
+            self.enter(request, transfers, action, ruled.transpose())?;
         }
         batch.transfers.clear();
         Ok(())
@@ -333,15 +341,20 @@ impl<'a> Run<'a> {
     }
 
     /// Gives the outcome of a request whose tag is used. Otherwise it uses the tag, whatever then comes of the request, unless that
-    /// is a late void, which only asks.
+    /// is a late void, which only asks. A client that has a key book gets no new permanent tag, since the book may have that key.
     fn use_tag(
         &mut self,
         request: &Request,
         tag: KeyTag,
         search: Option<tags::Search>,
     ) -> Result<Option<Outcome>, Failure> {
-        let claims = tags::would_claim(request, self.context.time);
+        let has_book =
+            key_books::of(&self.context.registry, self.context.state, request.id().sender)?.is_some();
+        let claims = !has_book && !request.only_asks_at(self.context.time);
         let first = tags::use_tag(&mut self.context, (request.id(), tag), search, claims)?;
+        if has_book && first.is_none() {
+            return Err(Refusal::KeysMoved.into());
+        }
         Ok(first.map(|first| Outcome::Repeated { first }))
     }
 

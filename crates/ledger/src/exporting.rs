@@ -1,12 +1,12 @@
 //! Reads what only an export needs: whole tables of notes, the overseer, and all the tags of idempotency keys.
 
 use borsh::BorshDeserialize;
-use epochal_protocol::Time;
 use epochal_protocol::notes::{BUCKET_SLOTS, Key, SLOT_RECORDS, buckets_in, gather};
 use epochal_protocol::state_tree::Record;
+use epochal_protocol::{BookHead, ClientId, KeyBook, Sender, Time};
 
 use crate::layout::Committed;
-use crate::{Damage, InheritedTags, Ledger};
+use crate::{Damage, InheritedTags, Ledger, key_books};
 
 impl Ledger {
     /// Every member's unexpired notes in this table whose keys `select` takes, each with its expiry and its value.
@@ -46,7 +46,31 @@ impl Ledger {
         each: impl FnMut(&Record) -> Result<(), E>,
     ) -> Result<Option<InheritedTags>, E> {
         let root = self.committed().registry.header.tags;
-        (root != 0).then(|| InheritedTags::read(&mut Committed(self.state()), root, each)).transpose()
+        // The tree has the count of key books, so there are none without it.
+        if root == 0 {
+            return Ok(None);
+        }
+        let mut tags = InheritedTags::read(&mut Committed(self.state()), root, each)?;
+        for client in (0..self.committed().registry.header.clients.len() as u32).map(ClientId) {
+            if let Some(book) = self.place_of_book(client)? {
+                tags.books.insert(client, key_books::head(&mut Committed(self.state()), book)?.chain);
+            }
+        }
+        Ok(Some(tags))
+    }
+
+    /// The head of a client's key book, if it has one, and the records that its ring still has.
+    pub fn key_book(&mut self, client: ClientId) -> Result<Option<(BookHead, Vec<Record>)>, Damage> {
+        let Some(book) = self.place_of_book(client)? else { return Ok(None) };
+        let head = key_books::head(&mut Committed(self.state()), book)?;
+        let ring =
+            (head.oldest_kept()..head.chain.count).map(|number| self.state().committed(book.record(number)));
+        Ok(Some((head, ring.collect::<Result<_, _>>()?)))
+    }
+
+    fn place_of_book(&mut self, client: ClientId) -> Result<Option<KeyBook>, Damage> {
+        let registry = self.committed().registry.clone();
+        key_books::of(&registry, &mut Committed(self.state()), Sender::Client(client))
     }
 
     /// The overseer, if the governors have named one.

@@ -8,8 +8,9 @@ use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, RECORDS_PER_LEAF, Record};
 use epochal_protocol::{
     Account, AccountId, BlsSignature, Checkpoint, ClientId, Currency, CurrencyStatus, Domain, Epoch, Hash,
-    Item, LedgerHead, List, ListId, MemberId, NetworkId, Position, PublicKey, STAYS_FROM_VERSION, Slot,
-    Stake, TAGS_FROM_VERSION, Time, VERSION, VotingKey, is_address, is_name,
+    Item, KEY_BOOKS_FROM_VERSION, LedgerHead, List, ListId, MemberId, NetworkId, Outcome, Position,
+    PublicKey, STAYS_FROM_VERSION, Slot, Stake, TAGS_FROM_VERSION, Time, VERSION, VotingKey, is_address,
+    is_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,7 @@ use crate::registry::Registry;
 use crate::salt::{SALTED_FROM_VERSION, Salt};
 use crate::state::{MemoryPages, PAGE_BYTES, Page, PageIndex, RECORDS_PER_PAGE, page_hash, state_root};
 use crate::tags::WrongTags;
-use crate::{GenesisDirectory, InheritedTags, Ledger, Rules, Tip};
+use crate::{GenesisDirectory, InheritedTags, Ledger, Rules, Tip, key_books};
 
 /// The cache of a ledger whose pages are all in memory anyway.
 const IN_MEMORY_CACHE_BYTES: usize = 64 << 20;
@@ -334,6 +335,14 @@ impl Genesis {
         );
         let takes_tags = self.version >= TAGS_FROM_VERSION.into();
         demand!(takes_tags || self.tags.is_none(), "tags take `\"version\": {TAGS_FROM_VERSION}`");
+        for (&client, chain) in self.tags.iter().flat_map(|tags| &tags.books) {
+            demand!(
+                self.version >= KEY_BOOKS_FROM_VERSION.into(),
+                "key books take `\"version\": {KEY_BOOKS_FROM_VERSION}`"
+            );
+            demand!((client.0 as usize) < self.clients.len(), "unknown client {client} has a key book");
+            demand!(chain.count < Outcome::INHERITED, "the key book of client {client} has too many keys");
+        }
         let member_of = |id: ClientId| self.clients.get(id.0 as usize).map(|client| client.member);
         self.directory.validate(founders.len(), member_of).map_err(BadGenesis)?;
         for (nth, run) in self.accounts.iter().enumerate() {
@@ -389,8 +398,14 @@ impl Genesis {
         let seats = registry.seats();
         evidence::remember_committee(&mut registry.header, &seats).into_iter().for_each(&mut put);
         let salt = self.salt();
-        for client in &self.clients {
-            let records = clients::enrol(&mut registry.header, client.member, client.key);
+        for (id, client) in (0..).map(ClientId).zip(&self.clients) {
+            let mut records = clients::enrol(&mut registry.header, client.member, client.key);
+            if let Some(&chain) = self.tags.as_ref().and_then(|tags| tags.books.get(&id)) {
+                let salt = |address| salt.map(|salt| salt.derive(address)).unwrap_or_default();
+                key_books::allot(&mut registry.header.heap, &mut records[0].1, chain, salt)
+                    .into_iter()
+                    .for_each(&mut put);
+            }
             records.into_iter().chain(clients::salt_of_newest(&registry.header, salt)).for_each(&mut put);
         }
         for (id, list) in (0..).zip(owned) {

@@ -25,6 +25,7 @@ mod genesis_directory;
 mod history_policy;
 mod hold_shares;
 mod hold_table;
+mod key_books;
 mod layout;
 mod ledger;
 pub mod limits;

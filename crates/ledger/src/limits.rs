@@ -37,6 +37,8 @@ pub const RETURN_PERIOD: Duration = Duration::from_secs(400 * 24 * 60 * 60);
 pub const PIN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 /// How many idempotency keys a sender may use. A member's clients share that many, and as many more as its quota of accounts.
 pub const FREE_TAGS: u64 = 1 << 22;
+/// How many key books a member's clients may open. Each comes to take 10 MiB of the state.
+pub const MAX_KEY_BOOKS: u64 = 16;
 
 /// The most members that can have a seat or ask for one, under a version of the protocol.
 pub fn max_seats(version: u32) -> usize {

@@ -374,4 +374,15 @@ pub enum Refusal {
     /// A hold that lasts until its request's deadline would last for too long.
     #[error("a hold lasts 7 days at most, and this one's deadline is further off")]
     HoldTooLong,
+    /// The key may have been used since its signer checked it. That is no outcome of the key's, and nothing was done.
+    #[error("the key may have been used since it was checked; check it again")]
+    Behind,
+    /// The request has a permanent tag, and its client has opened a key book. The key stays as it was.
+    #[error(
+        "this client keeps its idempotency keys in a key book, so only its gateways with a key file can use one"
+    )]
+    KeysMoved,
+    /// The request would open a key book, and there is no room for one. The key stays as it was.
+    #[error("the member's clients have as many key books as they may")]
+    TooManyKeyBooks,
 }

@@ -57,6 +57,8 @@ impl Domain {
     pub const NOTE: Self = Self::named("epochal note");
     /// The tag of an idempotency key, which gives its place in the ledger's tree.
     pub const TAG: Self = Self::named("epochal tag");
+    /// The digest of a client's records in its key book, and the next record.
+    pub const KEY_CHAIN: Self = Self::named("epochal key chain");
     /// A payment that a second key has approved.
     pub const APPROVAL: Self = Self::named("epochal approval");
     /// The legs of a deal.

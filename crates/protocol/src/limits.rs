@@ -9,6 +9,8 @@ pub const MAX_SEATS_IN_VERSION_1: usize = 1024;
 pub const MAX_TERM_SECONDS: u32 = 3600;
 /// The most transfers in one request.
 pub const MAX_TRANSFERS: usize = 1024;
+/// The most transfers in a request that has a key for each. The proof of a payment must have room for its entry.
+pub const MAX_BOOKED_KEYS: usize = 256;
 /// The largest encoded request.
 pub const MAX_REQUEST_BYTES: usize = 48 << 10;
 /// The largest payload of a block, both as it is encoded and by the weight of its requests.

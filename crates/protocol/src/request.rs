@@ -1,4 +1,4 @@
-//! A signed request: the key, the sender, the sequence, the operation, an optional deadline and nonce or tag, the signature.
+//! A signed request: the key, the sender, the sequence, the operation, an optional deadline and nonce or tags, the signature.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, Malformed};
 use crate::{
-    BatchVerifier, BlsSignature, Details, Endorsement, KeyOffer, NetworkId, Operation, PublicKey,
+    BatchVerifier, BlsSignature, Details, Endorsement, KeyOffer, NetworkId, Operation, Position, PublicKey,
     RequestVerifier, SecretKey, SeededRng, Sender, Sequence, Signature, SignedMessage, SigningDomain, Time,
     Transfer, Verified, VotingKey, compact, limits,
 };
@@ -47,8 +47,8 @@ pub struct Request {
     version: u8,
     has_details: bool,
     /// The bytes of the body that follow the operation.
-    trailer_len: u8,
-    transfer_count: u32,
+    trailer_len: u16,
+    transfer_count: u16,
     bytes: Bytes,
 }
 
@@ -57,12 +57,43 @@ const SIGNATURE: usize = size_of::<Signature>();
 const DEADLINE: usize = size_of::<Time>();
 const NONCE: usize = 8;
 const TAG: usize = size_of::<KeyTag>();
+/// What comes before the tags of a request for the key book.
+const BOOKED: usize = DEADLINE + size_of::<Position>();
 
 /// The first protocol version in which a request may have a [`KeyTag`].
 pub const TAGS_FROM_VERSION: u8 = 3;
 
+/// The first protocol version that has key books.
+pub const KEY_BOOKS_FROM_VERSION: u8 = 4;
+
+/// What a request for the key book has after its deadline.
+#[derive(Clone, Copy, Debug)]
+pub struct BookedKeys<'a> {
+    /// Its signer has found that the book had none of its keys when the log ended here.
+    pub checked_through: Position,
+    tags: &'a [[u8; size_of::<KeyTag>()]],
+}
+
+impl<'a> BookedKeys<'a> {
+    /// One for each transfer, or one if the request has no transfers.
+    pub fn tags(self) -> impl ExactSizeIterator<Item = KeyTag> + use<'a> {
+        self.tags.iter().copied().map(KeyTag)
+    }
+}
+
 fn suits_a_fence(sequence: Sequence) -> bool {
     sequence.0.is_multiple_of(limits::FENCE_STEP) && sequence.0 < limits::FENCES_END
+}
+
+fn check_booked(sender: Sender, operation: &Operation, keys: usize) -> Result<(), Malformed> {
+    let fits = match operation {
+        Operation::Transfers { all_or_nothing, transfers } => {
+            transfers.len() == keys && keys <= limits::MAX_BOOKED_KEYS && (keys == 1 || !all_or_nothing)
+        }
+        _ => keys == 1,
+    };
+    let flaw = "a request for a key book is a client's, and has one key, or one for each of up to 256 independent transfers";
+    if fits && matches!(sender, Sender::Client(_)) { Ok(()) } else { Err(Malformed(flaw.into())) }
 }
 
 impl Request {
@@ -125,6 +156,19 @@ impl Request {
         [&Self::body_of(id, operation, Some(deadline))[..], &tag.0].concat()
     }
 
+    /// The same for a client's [key book](crate::KeyBook), with one tag for each transfer, or one if it has no transfers.
+    pub fn body_for_book(
+        id: RequestId,
+        operation: &Operation,
+        deadline: Time,
+        checked_through: Position,
+        tags: &[KeyTag],
+    ) -> Vec<u8> {
+        let mut body = codec::encode(&(id, operation, deadline, checked_through));
+        tags.iter().for_each(|tag| body.extend_from_slice(&tag.0));
+        body
+    }
+
     /// Joins a [body](Self::body_of) to a signature that was made elsewhere, without verifying that.
     pub fn assemble(key: PublicKey, body: &[u8], signature: Signature) -> Result<Self, Malformed> {
         Self::parse([&key.0[..], body, &signature.0].concat().into())
@@ -138,12 +182,15 @@ impl Request {
         }
         let mut rest = &bytes[KEY..bytes.len() - SIGNATURE];
         let (id, operation): (RequestId, Operation) = BorshDeserialize::deserialize(&mut rest)?;
-        if ![0, DEADLINE, DEADLINE + NONCE, DEADLINE + TAG].contains(&rest.len()) {
+        let is_booked = rest.len() > BOOKED && rest.len().is_multiple_of(TAG);
+        if is_booked {
+            check_booked(id.sender, &operation, (rest.len() - BOOKED) / TAG)?;
+        } else if ![0, DEADLINE, DEADLINE + NONCE, DEADLINE + TAG].contains(&rest.len()) {
             return Err(Malformed(
                 "only a deadline, and then a nonce or a tag, may follow the operation".into(),
             ));
         }
-        let (trailer_len, has_deadline) = (rest.len() as u8, !rest.is_empty());
+        let (trailer_len, has_deadline) = (rest.len() as u16, !rest.is_empty());
         if let Some(flaw) = operation.flaw(id.sender) {
             return Err(Malformed(flaw.into()));
         }
@@ -159,16 +206,20 @@ impl Request {
             return Err(Malformed("a fence's sequence is a multiple of 2^17, below 2^52".into()));
         }
         let has_tag = rest.len() == DEADLINE + TAG;
-        if has_tag && matches!(operation, Operation::Fence) {
+        if (has_tag || is_booked) && matches!(operation, Operation::Fence) {
             return Err(Malformed("a fence takes no idempotency key".into()));
         }
-        let version = operation.version().max(if has_tag { TAGS_FROM_VERSION } else { 0 });
+        let version = match (has_tag, is_booked) {
+            (true, _) => operation.version().max(TAGS_FROM_VERSION),
+            (_, true) => operation.version().max(KEY_BOOKS_FROM_VERSION),
+            _ => operation.version(),
+        };
         let costly = matches!(
             operation,
             Operation::Answer { .. } | Operation::CosignedAnswer { .. } | Operation::Accuse(_)
         );
         let transfer_count = match operation.bare() {
-            Operation::Transfers { transfers, .. } => transfers.len() as u32,
+            Operation::Transfers { transfers, .. } => transfers.len() as u16,
             _ => 0,
         };
         let has_details = matches!(operation, Operation::Detailed { .. });
@@ -257,7 +308,7 @@ impl Request {
 
     /// How many transfers it asks for, which is none unless its operation is [`Operation::Transfers`].
     pub fn transfer_count(&self) -> usize {
-        self.transfer_count as usize
+        self.transfer_count.into()
     }
 
     /// The fields of an [`Operation::Transfers`] that has no details, read in place: `all_or_nothing`, and the transfers.
@@ -284,21 +335,41 @@ impl Request {
 
     /// The [nonce](Self::body_with_nonce), or the first half of the tag, if it has either.
     pub fn nonce(&self) -> Option<[u8; NONCE]> {
-        let body = self.body();
+        let body = self.booked_keys().is_none().then(|| self.body())?;
         body[body.len() - usize::from(self.trailer_len)..].get(DEADLINE..)?.first_chunk().copied()
     }
 
-    /// The tag of its idempotency key, if it has one.
+    /// The permanent tag of its idempotency key, if it has one.
     #[inline]
     pub fn tag(&self) -> Option<KeyTag> {
         let has_tag = usize::from(self.trailer_len) == DEADLINE + TAG;
         has_tag.then(|| KeyTag(*self.body().last_chunk().expect("parsed")))
     }
 
+    /// Its keys, if it is for its sender's [key book](crate::KeyBook).
+    #[inline]
+    pub fn booked_keys(&self) -> Option<BookedKeys<'_>> {
+        let length = Some(usize::from(self.trailer_len)).filter(|&length| length >= BOOKED + TAG)?;
+        let (checked, tags) = self.body()[self.body().len() - length + DEADLINE..].split_first_chunk()?;
+        Some(BookedKeys { checked_through: Position(u64::from_le_bytes(*checked)), tags: tags.as_chunks().0 })
+    }
+
+    /// The tags of all its keys, whether they are permanent or for the book.
+    #[inline]
+    pub fn tags(&self) -> impl Iterator<Item = KeyTag> {
+        self.tag().into_iter().chain(self.booked_keys().into_iter().flat_map(BookedKeys::tags))
+    }
+
+    /// Whether it is a void that is late at this time. Such a one uses no key, and only asks about it.
+    pub fn only_asks_at(&self, time: Time) -> bool {
+        self.deadline().is_some_and(|deadline| deadline <= time) && self.operation() == Operation::Void
+    }
+
     /// Whether it is a void that calls the other request off by taking its sequence. A void with a tag is meant only for that
     /// key, and one that is late only asks about it.
     pub fn calls_off(&self, other: &Self, time: Time) -> bool {
-        let is_meant = self.tag().is_none() || (self.tag() == other.tag() && self.deadline() > Some(time));
+        let is_meant =
+            self.tags().next().is_none() || (self.tags().eq(other.tags()) && self.deadline() > Some(time));
         is_meant && self.operation() == Operation::Void && other.operation() != Operation::Void
     }
 

@@ -70,6 +70,13 @@ impl ExportArgs {
             if opening.tags.is_some() {
                 write_tags(&mut export, &folder.path().join(InheritedTags::FILE_NAME))?;
             }
+            for &client in opening.tags.iter().flat_map(|tags| tags.books.keys()) {
+                let (head, ring) = export.ledger.key_book(client)?.expect("the opening lists it");
+                let path = folder.path().join(format!("keys-{client}.bin"));
+                let mut file = Draft::new(&path, b"")?;
+                file.write_all(&epochal_protocol::latest_keys_file(head.oldest_kept(), &ring))?;
+                file.finish()?;
+            }
             let left = LeftBehind::write(&mut export.ledger, folder.path())?;
             // It is written last, so a folder that has it is whole.
             files::Json::OPENING.write(&folder.opening_file(), &opening)?;

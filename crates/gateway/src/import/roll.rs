@@ -5,14 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use epochal_client::{Client, VerifiedReceipt};
+use epochal_client::Client;
 use epochal_protocol::log_tree::RangeProof;
-use epochal_protocol::{Operation, Outcome, Time};
+use epochal_protocol::{Operation, RequestId, Sequence, Time};
 use futures_util::future::try_join_all;
 
 use crate::error::Error;
 use crate::first;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Ran};
 use crate::past::Mark;
 use crate::signed::Draft;
 use crate::tag::Trailer;
@@ -31,11 +31,20 @@ pub async fn complete(
     ids: &BTreeSet<String>,
 ) -> Result<(), Error> {
     let tag_at = |place: usize| Mark::Caller(place as u32).tag();
+    let id_at = async |place: usize, first: u64| {
+        let first = RequestId { sender: outbox.sender(), sequence: Sequence(first) };
+        match first::follow(client, first, tag_at(place)).await.map(|signed| signed.request.operation()) {
+            Ok(Operation::ProvePayment { entry, .. }) => Ok(String::from_utf8(entry).ok()),
+            Ok(_) | Err(Error::InDoubt(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    };
     let mut stride = 1;
     loop {
         let places = roll.len()..roll.len() + stride;
-        let answers = try_join_all(places.map(|place| outbox.ask(tag_at(place)))).await?;
-        let used = try_join_all(answers.into_iter().map_while(|it| Some(id_in(client, it?)))).await?;
+        let firsts = try_join_all(places.clone().map(|place| outbox.ask(tag_at(place)))).await?;
+        let used =
+            try_join_all(places.zip(firsts).map_while(|(place, first)| Some(id_at(place, first?)))).await?;
         let is_at_end = used.len() < stride;
         roll.extend(used);
         stride = (2 * stride).min(MAX_STRIDE);
@@ -47,10 +56,9 @@ pub async fn complete(
             let proof = RangeProof { before: Vec::new(), after: Vec::new() };
             let operation = Operation::ProvePayment { index: 0, entry: id.clone().into(), proof };
             let trailer = Trailer { deadline: Time(0), tag: tag_at(place) };
-            let receipt = outbox.run_errand(&Draft::plain(operation, Some(trailer))).await?;
-            match receipt.outcome() {
-                Outcome::Repeated { .. } => id_in(client, receipt).await,
-                _ => Ok(Some(id.clone())),
+            match outbox.run_errand(&Draft::plain(operation, Some(trailer))).await? {
+                Ran::Before(first) => id_at(place, first).await,
+                Ran::Now(_) => Ok(Some(id.clone())),
             }
         };
         if missing.is_empty() {
@@ -59,14 +67,5 @@ pub async fn complete(
         let placed = try_join_all(missing.into_iter().zip(roll.len()..).map(enrol)).await?;
         roll.extend(placed);
         stride = 1;
-    }
-}
-
-/// The id at a place, given the receipt of a repeat of its tag.
-async fn id_in(client: &Client, repeat: VerifiedReceipt) -> Result<Option<String>, Error> {
-    match first::follow(client, repeat).await.map(|signed| signed.request.operation()) {
-        Ok(Operation::ProvePayment { entry, .. }) => Ok(String::from_utf8(entry).ok()),
-        Ok(_) | Err(Error::InDoubt(_)) => Ok(None),
-        Err(error) => Err(error),
     }
 }

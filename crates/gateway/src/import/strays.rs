@@ -33,7 +33,7 @@ fn traces_of(request: &Request, era: Era) -> impl Iterator<Item = Key> {
 /// The writes that add strays. It leaves out the requests with tags, which the ledger knows.
 pub async fn add(transaction: &Transaction, strays: &[(Signed, Era)]) -> Result<Writes, Error> {
     let (mut added, mut writes) = (BTreeMap::<Key, Vec<&Signed>>::new(), Writes::new());
-    for (stray, era) in strays.iter().filter(|(it, _)| it.request.tag().is_none()) {
+    for (stray, era) in strays.iter().filter(|(it, _)| it.request.tags().next().is_none()) {
         traces_of(&stray.request, *era).for_each(|trace| added.entry(trace).or_default().push(stray));
     }
     let counts = transaction.get_many(added.keys().cloned().collect()).await?;

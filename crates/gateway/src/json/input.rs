@@ -22,19 +22,27 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Error> {
-        let bytes = read_body(request.into_body(), MAX_BODY_BYTES, BODY_TIMEOUT).await?;
-        let bytes =
-            bytes.ok_or_else(|| Error::Invalid(format!("the body has over {MAX_BODY_BYTES} bytes")))?;
-        let text = epochal_input::text(&bytes).or(Err(Error::Invalid("the body is not in UTF-8".into())))?;
-        let object = match text.trim() {
-            "" => "{}",
-            object if object.starts_with('{') => object,
-            _ => return Err(Error::Invalid("the body is not a JSON object".into())),
-        };
-        Json::from_bytes(object.as_bytes())
-            .map(|Json(body)| Self(body))
-            .map_err(|why| Error::Invalid(why.body_text()))
+        object(request, MAX_BODY_BYTES, BODY_TIMEOUT).await.map(Self)
     }
+}
+
+/// The same for a call with limits of its own.
+pub async fn object<T: DeserializeOwned>(
+    request: Request,
+    max_bytes: usize,
+    limit: Duration,
+) -> Result<T, Error> {
+    let bytes = read_body(request.into_body(), max_bytes, limit).await?;
+    let bytes = bytes.ok_or_else(|| Error::Invalid(format!("the body has over {max_bytes} bytes")))?;
+    let text = epochal_input::text(&bytes).or(Err(Error::Invalid("the body is not in UTF-8".into())))?;
+    let object = match text.trim() {
+        "" => "{}",
+        object if object.starts_with('{') => object,
+        _ => return Err(Error::Invalid("the body is not a JSON object".into())),
+    };
+    // Only the slower reader names the field that is wrong.
+    let named = |_| Json::from_bytes(object.as_bytes()).map(|Json(body)| body);
+    serde_json::from_str(object).or_else(named).map_err(|why| Error::Invalid(why.body_text()))
 }
 
 /// The query string.

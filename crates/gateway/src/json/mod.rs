@@ -1,6 +1,7 @@
 //! The JSON API. Its routes and its OpenAPI description come from the same declarations, whose comments are the description's text.
 
 pub mod accounts;
+mod batches;
 pub mod events;
 pub mod input;
 mod orders;

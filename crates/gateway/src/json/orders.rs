@@ -21,7 +21,7 @@ use crate::json::views;
 use crate::ledger::long_bic;
 use crate::order::{self, Action, Kind, Payee, Status};
 
-const DEFAULT_WAIT_SECONDS: u32 = 10;
+pub const DEFAULT_WAIT_SECONDS: u32 = 10;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -188,17 +188,21 @@ pub enum Answer {
 
 impl IntoResponse for Answer {
     fn into_response(self) -> Response {
-        match self {
-            Self::Done(order) => (StatusCode::OK, Json(order)),
-            Self::Pending(order) => (StatusCode::ACCEPTED, Json(order)),
-            Self::Failed(order) => (StatusCode::PAYMENT_REQUIRED, Json(order)),
-        }
-        .into_response()
+        let (status, order) = self.into_parts();
+        (status, Json(order)).into_response()
     }
 }
 
 impl Answer {
-    async fn new(gateway: &Gateway, status: Status, wants_receipt: bool) -> Result<Self, Error> {
+    pub fn into_parts(self) -> (StatusCode, Order) {
+        match self {
+            Self::Done(order) => (StatusCode::OK, order),
+            Self::Pending(order) => (StatusCode::ACCEPTED, order),
+            Self::Failed(order) => (StatusCode::PAYMENT_REQUIRED, order),
+        }
+    }
+
+    pub async fn new(gateway: &Gateway, status: Status, wants_receipt: bool) -> Result<Self, Error> {
         use order::State::*;
         let logged = status.state.logged();
         let receipt = match wants_receipt && logged.is_some() {
@@ -241,9 +245,10 @@ impl Answer {
                 refusal: Some(why),
                 ..order(OrderStatus::Refused, Some(why.to_string()))
             }),
-            CalledOff(_) => {
-                Self::Failed(order(OrderStatus::CalledOff, Some("its sequence was voided".into())))
-            }
+            CalledOff(_) => Self::Failed(order(
+                OrderStatus::CalledOff,
+                Some("it was called off, or its sequence was voided".into()),
+            )),
         })
     }
 }
@@ -315,18 +320,25 @@ fn payee(text: &str) -> Result<Payee, String> {
     }
 }
 
+impl NewPayment {
+    pub async fn into_order(self, gateway: &Gateway) -> Result<order::Order, Error> {
+        let action = Action::Pay {
+            from: field("from", &self.from, AccountId::parse)?,
+            to: field("to", &self.to, payee)?,
+            reference: optional("reference", &self.reference, parse_reference)?,
+            money: gateway.ledger().money(&self.amount, &self.currency).await?,
+        };
+        let deadline = optional("deadline", &self.deadline, parse_time)?;
+        Ok(order::Order { details: self.details.map(Vec::from), deadline, ..action.into() })
+    }
+}
+
 /// Pay
 #[utoipa::path(post, path = "/v1/payments", tag = "orders", params(IdempotencyKey, Patience), request_body = NewPayment,
     responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn pay(call: Call, Body(body): Body<NewPayment>) -> Result<Answer, Error> {
-    let action = Action::Pay {
-        from: field("from", &body.from, AccountId::parse)?,
-        to: field("to", &body.to, payee)?,
-        reference: optional("reference", &body.reference, parse_reference)?,
-        money: call.gateway.ledger().money(&body.amount, &body.currency).await?,
-    };
-    let deadline = optional("deadline", &body.deadline, parse_time)?;
-    call.submit(order::Order { details: body.details.map(Vec::from), deadline, ..action.into() }).await
+    let order = body.into_order(&call.gateway).await?;
+    call.submit(order).await
 }
 
 /// Set money aside for a payee, who may accept or reject it
@@ -427,4 +439,25 @@ pub async fn get_order(
     let (wait, wants_receipt) = patience.read()?;
     let status = gateway.look_up(&caller, &key, wait).await?;
     Answer::new(&gateway, status, wants_receipt).await
+}
+
+/// Call a key off for good, whether its order is pending or has yet to come
+///
+/// It races an order that is on its way, and the ledger decides. Only a 204 shows that nothing is carried out under the key.
+#[utoipa::path(delete, path = "/v1/orders/{key}", tag = "orders", params(("key" = String, Path)), responses(
+    (status = 204, description = "Nothing was carried out under the key, and nothing ever will be"),
+    (status = 409, description = "The order was carried out first, or else the gateway cannot be sure and gives a problem", body = Order),
+    (status = "default", description = "No outcome", body = Problem)))]
+pub async fn call_off(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Named(key): Named,
+) -> Result<Response, Error> {
+    match gateway.call_off(&caller, &key).await? {
+        Some(done @ Status { state: order::State::Done(_), .. }) => {
+            let (_, order) = Answer::new(&gateway, done, false).await?.into_parts();
+            Ok((StatusCode::CONFLICT, Json(order)).into_response())
+        }
+        _ => Ok(StatusCode::NO_CONTENT.into_response()),
+    }
 }

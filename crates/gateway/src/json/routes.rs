@@ -9,7 +9,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::gateway::Gateway;
-use crate::json::{accounts, events, orders};
+use crate::json::{accounts, batches, events, orders};
 
 /// The schemas that only a shared list of responses names, which the routes do not gather.
 #[derive(utoipa::OpenApi)]
@@ -24,7 +24,8 @@ fn declared() -> (Router<Gateway>, OpenApi) {
         .routes(routes!(orders::reject))
         .routes(routes!(orders::return_payment))
         .routes(routes!(orders::send_message))
-        .routes(routes!(orders::get_order))
+        .routes(routes!(orders::get_order, orders::call_off))
+        .routes(routes!(batches::pay_all))
         .routes(routes!(accounts::list_accounts))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::get_statement))

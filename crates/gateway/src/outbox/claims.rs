@@ -10,7 +10,9 @@ use std::time::Duration;
 use epochal_client::Error::{CalledOff, SequenceTaken};
 use epochal_client::{Client, VerifiedReceipt};
 use epochal_protocol::limits::FENCE_STEP;
-use epochal_protocol::{Fenced, Operation, Outcome, Request, Sequences};
+use epochal_protocol::{
+    Fenced, KEY_BOOKS_FROM_VERSION, Operation, Outcome, Position, Refusal, Request, Sequences,
+};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, watch};
@@ -18,6 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::blocks::{BLOCK, Blocks, REACH, claim_of, first_from};
 use crate::error::Error;
+use crate::key_file::KeyFile;
 use crate::ledger::TIMEOUT;
 use crate::metrics::Metrics;
 use crate::past::Mark;
@@ -38,6 +41,7 @@ const MAX_SKIPS: u64 = 3;
 pub struct Claims {
     client: Client,
     signer: Signer,
+    key_file: Option<Arc<KeyFile>>,
     metrics: Arc<Metrics>,
     /// Whether its first claim follows a fence, which leaves no gap where an earlier process stopped.
     begins_with_a_fence: bool,
@@ -46,6 +50,8 @@ pub struct Claims {
     /// Why the last attempt to claim failed. Each attempt changes it.
     failure: watch::Sender<Option<String>>,
     has_own_endings: AtomicBool,
+    /// Whether the ledger has said that the client has a key book.
+    has_moved: AtomicBool,
     first_fence: OnceCell<u64>,
     /// When the last fence was noticed, and how long the last claim took.
     pace: Mutex<(Option<Instant>, Duration)>,
@@ -54,11 +60,20 @@ pub struct Claims {
 }
 
 impl Claims {
-    pub fn new(client: Client, signer: Signer, metrics: Arc<Metrics>, begins_with_a_fence: bool) -> Self {
-        let (blocks, wanted, failure, has_own_endings, first_fence, pace, fencing) = Default::default();
+    pub fn new(
+        client: Client,
+        signer: Signer,
+        key_file: Option<Arc<KeyFile>>,
+        metrics: Arc<Metrics>,
+        begins_with_a_fence: bool,
+    ) -> Self {
+        let (blocks, wanted, failure, has_own_endings, has_moved, first_fence, pace, fencing) =
+            Default::default();
         Self {
             client,
             signer,
+            key_file,
+            has_moved,
             metrics,
             begins_with_a_fence,
             blocks,
@@ -73,6 +88,7 @@ impl Claims {
 
     /// A sequence that no other gateway signs under. It fails if there is none, and the next claim fails.
     pub async fn take(&self) -> Result<u64, Error> {
+        self.check_may_sign()?;
         if let Some(sequence) = self.try_take() {
             return Ok(sequence);
         }
@@ -97,13 +113,36 @@ impl Claims {
         sequence
     }
 
+    /// The key file, if keys go to the book. They do as soon as the network has books.
+    pub fn key_file(&self) -> Option<&KeyFile> {
+        let has_books = || {
+            self.has_moved.load(SeqCst) || self.client.network().version() >= KEY_BOOKS_FROM_VERSION.into()
+        };
+        self.key_file.as_deref().filter(|_| has_books())
+    }
+
+    /// Takes note that the client has a key book, and fails if this gateway cannot use that.
+    pub fn on_moved(&self) -> Result<(), Error> {
+        self.has_moved.store(true, SeqCst);
+        self.check_may_sign()
+    }
+
+    fn check_may_sign(&self) -> Result<(), Error> {
+        if self.key_file.is_none() && self.has_moved.load(SeqCst) {
+            let why = "this client has moved its keys to a key book, so set `key_file` to a folder of this gateway's own";
+            return Err(Error::Unavailable(why.into()));
+        }
+        Ok(())
+    }
+
     /// Whether a claim has found [`Mark::OwnEndings`]. That is known before any sequence of its block is given out.
     pub fn has_own_endings(&self) -> bool {
         self.has_own_endings.load(SeqCst)
     }
 
     pub fn hindrance(&self) -> Option<String> {
-        self.failure.borrow().clone()
+        let own = self.check_may_sign().err().map(Error::into_reason);
+        own.or_else(|| self.key_file()?.hindrance()).or_else(|| self.failure.borrow().clone())
     }
 
     pub fn floor(&self) -> u64 {
@@ -131,12 +170,12 @@ impl Claims {
                     used = period;
                 }
             }
-            if used.elapsed() < IDLE_AFTER || self.hindrance().is_some() {
+            if used.elapsed() < IDLE_AFTER || self.failure.borrow().is_some() {
                 let failure = self.restock(is_due).await.err().map(Error::into_reason);
                 self.failure
                     .send_replace(failure.map(|why| format!("the gateway cannot claim sequences: {why}")));
             }
-            if self.hindrance().is_some() {
+            if self.failure.borrow().is_some() {
                 sleep(RETRY_GAP).await;
             } else if timeout(PERIOD, self.wanted.notified()).await.is_ok() {
                 used = Instant::now();
@@ -145,6 +184,11 @@ impl Claims {
     }
 
     async fn restock(&self, looks: bool) -> Result<(), Error> {
+        // A claim that could not be used would still take an entry and a block.
+        self.check_may_sign()?;
+        if let Some(file) = self.key_file() {
+            file.check(&[], Position(0)).await?;
+        }
         if self.begins_with_a_fence {
             self.first_fence().await?;
         }
@@ -175,7 +219,15 @@ impl Claims {
         let question = Some(Trailer::asking(Mark::OwnEndings.tag()));
         let claim = self.signer.sign(claim_of(block), &Operation::Void, question).await?;
         let Some(receipt) = self.send(&claim).await? else { return Ok(None) };
-        self.has_own_endings.fetch_or(matches!(receipt.outcome(), Outcome::Repeated { .. }), SeqCst);
+        let is_marked = match receipt.outcome() {
+            Outcome::Refused(Refusal::KeysMoved) => {
+                self.on_moved()?;
+                let file = self.key_file().expect("it has moved");
+                file.check(&[Mark::OwnEndings.tag()], receipt.entry.position).await?.firsts[0].is_some()
+            }
+            outcome => matches!(outcome, Outcome::Repeated { .. }),
+        };
+        self.has_own_endings.fetch_or(is_marked, SeqCst);
         Ok(Some(block))
     }
 

@@ -1,13 +1,14 @@
 //! Looks a key up: among this process's flights, in the journal, and then in the ledger.
 //!
-//! A *probe* shows that a key is free, and will stay so whatever calls have ended. It asks the ledger, and if another process may have
-//! a request on its way, it then commits a fence over every claimed block and asks again.
+//! A *probe* shows that a key is free, and will stay so whatever calls have ended. In a key book, the question itself does that.
+//! Under permanent tags, if another process may have a request on its way, it commits a fence over every claimed block and asks again.
 
 use std::sync::Arc;
 
 use epochal_client::VerifiedReceipt;
 use epochal_protocol::{KeyTag, codec};
 use futures_util::future::try_join_all;
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
 use super::{Outbox, Standing};
@@ -15,6 +16,9 @@ use crate::error::Error;
 use crate::first;
 use crate::order::State;
 use crate::signed::{Keyed, Signed};
+
+/// A tag, and the sequence that used it.
+pub type Used = (KeyTag, u64);
 
 /// What it means that a key is not found.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,13 +42,17 @@ impl Outbox {
         }
         let past = self.gate.pass().await?;
         let tags = Vec::from_iter([key.tag.whole].into_iter().chain(past.aliases(self.tags(), key)));
-        let floor = self.claims.floor();
+        let (floor, has_book) = (self.claims.floor(), self.claims.key_file().is_some());
         let mut found = self.ask_any(&tags).await?;
-        if found.is_none() && certainty == Certainty::Final && self.claims.stop_unknown(floor).await? {
-            found = self.ask(key.tag.whole).await?;
+        if found.is_none()
+            && certainty == Certainty::Final
+            && !has_book
+            && self.claims.stop_unknown(floor).await?
+        {
+            found = self.ask_any(&tags[..1]).await?;
         }
         match found {
-            Some(receipt) => Ok(Some(self.first_of(key, receipt).await?.into())),
+            Some(used) => Ok(Some(self.first_of(key, used).await?.into())),
             None => Ok(None),
         }
     }
@@ -78,17 +86,40 @@ impl Outbox {
         }
     }
 
-    /// The receipt of a question about the first of these tags that is used.
-    pub(super) async fn ask_any(&self, tags: &[KeyTag]) -> Result<Option<VerifiedReceipt>, Error> {
-        Ok(try_join_all(tags.iter().map(|&tag| self.ask(tag))).await?.into_iter().flatten().next())
+    /// The first of these tags that is used.
+    pub(super) async fn ask_any(&self, tags: &[KeyTag]) -> Result<Option<Used>, Error> {
+        let firsts = try_join_all(tags.iter().map(|&tag| self.ask(tag))).await?;
+        Ok(tags.iter().zip(firsts).find_map(|(&tag, first)| Some((tag, first?))))
     }
 
-    /// The request that used a key, given the receipt of a repeat. The store has more of an old order than the log does.
-    pub(super) async fn first_of(&self, key: &Keyed, repeat: VerifiedReceipt) -> Result<Signed, Error> {
-        match self.old_order(key).await {
-            Ok(Some(old)) if old.state != State::Pending => Ok(old),
-            _ => first::follow(&self.client, repeat).await,
+    /// The request that used a key, whose alias is used. Its own tag is the better evidence. Only the outer error may pass.
+    pub(super) async fn first_under_an_alias(
+        &self,
+        key: &Keyed,
+        alias: Used,
+    ) -> Result<Result<Signed, Error>, Error> {
+        Ok(self.first_of(key, self.ask_any(&[key.tag.whole]).await?.unwrap_or(alias)).await)
+    }
+
+    /// The request that used a key.
+    pub(super) async fn first_of(&self, key: &Keyed, used: Used) -> Result<Signed, Error> {
+        self.first_in(key, used, &OnceCell::new()).await
+    }
+
+    /// The same, for one of several keys that share the `read` of one entry. The store has more of an old order than the log does.
+    pub(super) async fn first_in(
+        &self,
+        key: &Keyed,
+        (tag, first): Used,
+        read: &OnceCell<Result<VerifiedReceipt, Error>>,
+    ) -> Result<Signed, Error> {
+        if let Ok(Some(old)) = self.old_order(key).await
+            && old.state != State::Pending
+        {
+            return Ok(old);
         }
+        let receipt = read.get_or_init(|| first::read(&self.client, self.signer.id(first))).await;
+        first::follow_from(&self.client, receipt.as_ref().map_err(Error::clone)?, tag).await
     }
 
     /// The answer for a key of an earlier release while the import runs. One that is pending waits for that to end.

@@ -1,7 +1,9 @@
 //! Sends each key's order until the key has an outcome. The gateways of one client share no lock, and wait for no store.
 //!
 //! The ledger runs only the first request with a key's [tag](crate::tag), so an order is simply signed and sent, and a repeat leads to
-//! that first request. The rest keeps the two answers that are no outcomes true. `spec/handover/src/gateway.rs` models it:
+//! that first request. With a [key file](crate::key_file), the ledger does that for the latest keys, and the file for the others.
+//!
+//! The rest keeps the two answers that are no outcomes true. `spec/handover/src/gateway.rs` models it:
 //!
 //! - **202.** An order is called pending only once the [journal] has it. Every gateway on the store then sends it.
 //! - **404.** A key is called free only after the journal has been read, and a [probe](finding) has then stopped every request that
@@ -12,12 +14,15 @@
 //! | `blocks`, `claims` | the sequences that this process may sign under, and fences |
 //! | `flight` | the orders in memory, and the calls that wait for them |
 //! | `vetting`, `sending` | what is asked before an order is signed, and signing and sending it |
+//! | `batches`, `errands` | payments that share a request, and requests that are no orders |
 //! | `journal`, `adopting` | the pending orders in the store |
 //! | `finding` | look-ups |
 
 mod adopting;
+mod batches;
 mod blocks;
 mod claims;
+mod errands;
 mod finding;
 mod flight;
 mod journal;
@@ -36,10 +41,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::claims::Claims;
+pub use self::errands::Ran;
 pub use self::finding::Certainty;
 use self::flight::{End, Flight, Flights, Seat};
 use self::journal::Journal;
 use crate::error::Error;
+use crate::key_file::KeyFile;
 use crate::ledger::TIMEOUT;
 use crate::metrics::Metrics;
 use crate::order::State;
@@ -88,12 +95,18 @@ impl Outbox {
         store: Store,
         client: Client,
         signer: Signer,
+        key_file: Option<Arc<KeyFile>>,
         metrics: Arc<Metrics>,
         tasks: &mut JoinSet<()>,
     ) -> Result<Arc<Self>, Error> {
         // Only a shared store's gateway expects siblings, whose orders a fence would hold up.
-        let claims =
-            Arc::new(Claims::new(client.clone(), signer.clone(), metrics.clone(), !store.is_shared()));
+        let claims = Arc::new(Claims::new(
+            client.clone(),
+            signer.clone(),
+            key_file,
+            metrics.clone(),
+            !store.is_shared(),
+        ));
         let (journal, writer) = Journal::new(store.clone());
         let outbox = Arc::new(Self {
             store,
@@ -162,9 +175,17 @@ impl Outbox {
         {
             return Ok(old.into());
         }
-        let draft = Arc::new(draft);
+        self.place_shared(key, &Arc::new(draft), until).await
+    }
+
+    async fn place_shared(
+        self: &Arc<Self>,
+        key: &Keyed,
+        draft: &Arc<Draft>,
+        until: Instant,
+    ) -> Result<Standing, Error> {
         loop {
-            let seat = self.flights.board(key, &draft)?;
+            let seat = self.flights.board(key, draft)?;
             if seat.is_first {
                 self.launch(vec![seat.flight.clone()], None);
             }
@@ -231,6 +252,12 @@ impl Outbox {
             }
         };
         Some(Signed::new(flight.draft.terms, request, State::Pending))
+    }
+
+    /// Whether some keys have been given up, so that one which is not found may yet have been used.
+    pub async fn has_lost_keys(&self) -> Result<bool, Error> {
+        Ok(self.gate.pass().await?.has(&Mark::Keyless)
+            || self.claims.key_file().is_some_and(KeyFile::has_holes))
     }
 
     /// Uses a mark's tag.

@@ -1,18 +1,22 @@
 //! Signs a flight's request and sends it, and signs it again whenever its sequence goes to another, until its key is used.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_client::Error::{CalledOff, Declined, SequenceTaken, Unknown};
 use epochal_client::{Code, VerifiedReceipt};
-use epochal_protocol::{Operation, Outcome, Request};
+use epochal_protocol::{KeyTag, Operation, Outcome, Position, Refusal, Request, Time};
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use super::Outbox;
 use super::flight::{End, Flight, is_wanted};
 use crate::error::Error;
+use crate::key_file::Checked;
 use crate::ledger::{TIMEOUT, is_missing};
-use crate::signed::{Draft, Signed, state_of};
+use crate::signed::{Draft, Signed, refusal_of};
+use crate::tag::{FAR, Trailer};
 
 /// The pause after a failure that only time or an operator mends.
 const STALL_GAP: Duration = Duration::from_secs(1);
@@ -27,11 +31,12 @@ impl Outbox {
     }
 
     async fn fly(self: Arc<Self>, mut group: Group, mut sent: Option<Request>) {
-        let began = Instant::now();
+        // The key file must be complete through this position before anything more is signed.
+        let (began, mut at_least) = (Instant::now(), Position(0));
         while !group.is_empty() {
             let request = match sent.take() {
                 Some(request) => request,
-                None => match self.sign(&mut group).await {
+                None => match self.sign(&mut group, at_least).await {
                     Ok(Some(request)) => request,
                     Ok(None) => return,
                     Err(error) => {
@@ -43,53 +48,139 @@ impl Outbox {
             match self.client.submit(&request, TIMEOUT).await {
                 Ok(receipt) => {
                     self.metrics.settling.observe(began.elapsed().as_secs_f64());
-                    return self.on_receipt(&group[0], request, &receipt).await;
+                    at_least = receipt.entry.position;
+                    if let Err(error) = self.on_receipt(&mut group, &request, &receipt) {
+                        Box::pin(self.stall(&mut group, error.into_reason(), None)).await;
+                    }
                 }
                 Err(error) => sent = Box::pin(self.on_failure(&mut group, request, error)).await,
             }
         }
     }
 
-    /// The next request for those that are still to be sent. It ends the others.
-    async fn sign(self: &Arc<Self>, group: &mut Group) -> Result<Option<Request>, Error> {
-        let sequence = loop {
+    /// The next request for those that are still to be sent. It ends the others, or sends them apart.
+    async fn sign(self: &Arc<Self>, group: &mut Group, at_least: Position) -> Result<Option<Request>, Error> {
+        // A call-off has a deadline of its own.
+        if group.len() > 1 {
+            let called_off = group.extract_if(.., |flight| flight.stage().is_called_off);
+            called_off.for_each(|flight| self.launch(vec![flight], None));
+        }
+        let (sequence, checked_through) = loop {
             let has_own_endings = self.claims.has_own_endings();
             self.vet(group, has_own_endings).await?;
+            let checked_through = self.check_keys(group, at_least).await?;
             if group.is_empty() {
                 return Ok(None);
             }
             let sequence = self.claims.take().await?;
             if has_own_endings == self.claims.has_own_endings() {
-                break sequence;
+                break (sequence, checked_through);
             }
         };
-        // The sequence is taken first, so a probe that follows a call's end stops all that is signed for that call.
+        // The sequence and the position are taken first, so a probe that follows a call's end stops all that is signed for that call.
         self.drop_unwanted(group, None);
-        let Some(flight) = group.first() else { return Ok(None) };
-        let request = self.signer.sign(sequence, &flight.draft.operation, Some(flight.trailer())).await?;
+        let request = match (&group[..], checked_through) {
+            ([], _) => return Ok(None),
+            ([flight], None) => {
+                self.signer.sign(sequence, &flight.draft.operation, Some(flight.trailer())).await?
+            }
+            ([flight], Some(through)) => {
+                let Trailer { deadline, tag } = flight.trailer();
+                self.signer
+                    .sign_for_book(sequence, &flight.draft.operation, deadline, (through, &[tag]))
+                    .await?
+            }
+            (all, through) => {
+                let transfer = |flight: &Arc<Flight>| flight.draft.terms.expect("it is a payment").transfer;
+                let operation = Operation::Transfers {
+                    all_or_nothing: false,
+                    transfers: all.iter().map(transfer).collect(),
+                };
+                let checked = (through.expect("only a key book has groups"), &tags_of(all)[..]);
+                self.signer
+                    .sign_for_book(sequence, &operation, shared_deadline(&all[0].draft), checked)
+                    .await?
+            }
+        };
+        let mut new = 0;
         for flight in &*group {
-            let (mut is_new, mut is_journaled) = (false, false);
+            let mut is_journaled = false;
             flight.advance(|stage| {
-                (is_new, is_journaled) =
-                    (stage.request.replace(request.clone()).is_none(), stage.is_journaled);
+                new += u64::from(stage.request.replace(request.clone()).is_none());
+                is_journaled = stage.is_journaled;
             });
-            self.metrics.signed.inc_by(is_new.into());
             if is_journaled {
                 self.update_row(flight);
             }
         }
+        self.metrics.signed.inc_by(new);
         Ok(Some(request))
     }
 
-    async fn on_receipt(&self, flight: &Flight, request: Request, receipt: &VerifiedReceipt) {
-        let outcome = match receipt.outcome() {
-            Outcome::Repeated { .. } => Box::pin(self.first_of(&flight.key, receipt.clone())).await,
-            _ => Ok(Signed::new(flight.draft.terms, request, state_of(receipt))),
-        };
-        if flight.stage().delay.is_some() {
-            self.declined.lock().take();
+    /// If keys go to the book, takes out those that the key file has, and gives the position through which the rest are unused.
+    async fn check_keys(
+        self: &Arc<Self>,
+        group: &mut Group,
+        at_least: Position,
+    ) -> Result<Option<Position>, Error> {
+        let Some(file) = self.claims.key_file() else { return Ok(None) };
+        let Checked { through, firsts } = file.check(&tags_of(group), at_least).await?;
+        let (mut firsts, mut repeats) = (firsts.into_iter(), BTreeMap::<u64, Group>::new());
+        group.retain(|flight| {
+            let first = firsts.next().expect("each was looked up");
+            first.inspect(|&first| repeats.entry(first).or_default().push(flight.clone())).is_none()
+        });
+        repeats.into_iter().for_each(|(first, flights)| self.on_repeats(first, flights));
+        Ok(Some(through))
+    }
+
+    /// Ends those that the receipt decides, and leaves those that must be signed again. It fails if that is of no use for now.
+    fn on_receipt(
+        self: &Arc<Self>,
+        group: &mut Group,
+        request: &Request,
+        receipt: &VerifiedReceipt,
+    ) -> Result<(), Error> {
+        match receipt.outcome() {
+            Outcome::Refused(Refusal::KeysMoved) => return self.claims.on_moved(),
+            Outcome::Refused(why @ Refusal::TooManyKeyBooks) => {
+                return Err(Error::Unavailable(why.to_string()));
+            }
+            Outcome::Repeated { first } => self.on_repeats(first.0, std::mem::take(group)),
+            _ => {}
         }
-        self.end(flight, End::Decided(outcome));
+        for (index, flight) in (0..).zip(std::mem::take(group)) {
+            match refusal_of(receipt, index) {
+                Some(Refusal::Behind) => group.push(flight),
+                // It has a permanent tag, and only a request of its own is told which sequence used that.
+                Some(Refusal::KeyInUse) if request.transfer_count() > 1 => self.launch(vec![flight], None),
+                _ => {
+                    if flight.stage().delay.is_some() {
+                        self.declined.lock().take();
+                    }
+                    let signed = Signed::of_item(flight.draft.terms, request.clone(), receipt, index);
+                    self.end(&flight, End::Decided(Ok(signed)));
+                }
+            }
+        }
+        if group.is_empty() {
+            return Ok(());
+        }
+        self.metrics.behind.inc_by(group.len() as u64);
+        // A sibling may have signed the request that this gateway took from the journal.
+        self.claims.on_moved()
+    }
+
+    /// Ends flights whose keys this sequence has used.
+    fn on_repeats(self: &Arc<Self>, first: u64, flights: Group) {
+        let outbox = self.clone();
+        tokio::spawn(async move {
+            let read = OnceCell::new();
+            for flight in flights {
+                let outcome = outbox.first_in(&flight.key, (flight.key.tag.whole, first), &read).await;
+                outbox.end(&flight, End::Decided(outcome));
+            }
+        });
     }
 
     pub(super) fn end(&self, flight: &Flight, end: End) {
@@ -175,26 +266,13 @@ impl Outbox {
             }
         }
     }
+}
 
-    /// Sends a request that is no caller's order, and returns its receipt. It is not journaled.
-    pub async fn run_errand(&self, draft: &Draft) -> Result<VerifiedReceipt, Error> {
-        let until = Instant::now() + TIMEOUT;
-        while Instant::now() < until {
-            let request =
-                self.signer.sign(self.claims.take().await?, &draft.operation, draft.trailer).await?;
-            match self.client.submit(&request, TIMEOUT).await {
-                Err(CalledOff(taker) | SequenceTaken(taker)) => self.claims.on_taken(&taker).await,
-                sent => return Ok(sent?),
-            }
-        }
-        Err(Error::Unavailable("other programs keep taking this client's sequences".into()))
-    }
+/// The deadline of a request that a draft shares. Each key has its own way to say that there is none.
+pub fn shared_deadline(draft: &Draft) -> Time {
+    draft.trailer.expect("an order has a tag").deadline.min(Time(FAR))
+}
 
-    /// Asks the ledger whether a tag is used, which takes an entry. If so, it returns the receipt, which points to the first use.
-    pub async fn ask(&self, tag: epochal_protocol::KeyTag) -> Result<Option<VerifiedReceipt>, Error> {
-        self.metrics.questions.inc();
-        let question = Draft::plain(Operation::Void, Some(crate::tag::Trailer::asking(tag)));
-        let receipt = self.run_errand(&question).await?;
-        Ok(matches!(receipt.outcome(), Outcome::Repeated { .. }).then_some(receipt))
-    }
+fn tags_of(flights: &[Arc<Flight>]) -> Vec<KeyTag> {
+    flights.iter().map(|flight| flight.key.tag.whole).collect()
 }

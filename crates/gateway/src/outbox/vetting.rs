@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::flight::{End, Flight};
 use super::sending::Group;
-use super::{Certainty, Outbox};
+use super::{Certainty, Outbox, Ran};
 use crate::error::Error;
 use crate::ledger::TIMEOUT;
 use crate::order::State;
@@ -57,16 +57,14 @@ impl Outbox {
             veto = self.own_ending(&Keyed::at(self.tags(), own).expect("it is an order's place")).await?;
         }
         if !is_vetted && veto.is_none() {
-            if let Some(repeat) = self.ask_any(&past.aliases(self.tags(), key)).await? {
-                // Its own tag is the better evidence.
-                let repeat = self.ask(key.tag.whole).await?.unwrap_or(repeat);
-                return Ok(Some(End::Decided(self.first_of(key, repeat).await)));
+            if let Some(alias) = self.ask_any(&past.aliases(self.tags(), key)).await? {
+                return Ok(Some(End::Decided(self.first_under_an_alias(key, alias).await?)));
             }
             veto = self.suspicion(key, draft, past).await?;
         }
         if let Some(veto) = veto {
-            return Ok(Some(match self.ask(key.tag.whole).await? {
-                Some(repeat) => End::Decided(self.first_of(key, repeat).await),
+            return Ok(Some(match self.ask_any(&[key.tag.whole]).await? {
+                Some(used) => End::Decided(self.first_of(key, used).await),
                 None => End::Vetoed(veto),
             }));
         }
@@ -140,7 +138,10 @@ impl Outbox {
     async fn prove(&self, id: PaymentId) -> Result<(), Error> {
         for _ in 0..2 {
             let operation = self.client.payment_proof(id, TIMEOUT).await?;
-            match state_of(&self.run_errand(&Draft::plain(operation, None)).await?) {
+            let Ran::Now(receipt) = self.run_errand(&Draft::plain(operation, None)).await? else {
+                unreachable!("a proof has no tag")
+            };
+            match state_of(&receipt) {
                 State::Done(_) => return Ok(()),
                 State::Refused(_, why) if why != Refusal::NotProved => {
                     tracing::warn!(%id, %why, "the ledger has refused the proof of a payment, and so will refuse its return");

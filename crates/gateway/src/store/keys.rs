@@ -20,6 +20,8 @@ pub enum Table {
     NextSequence = b's',
     /// A key's tag, to its pending order.
     Journal = b'j',
+    /// A number, to a copy of that chunk of the key file.
+    KeyChunks = b'q',
     /// A caller's id and idempotency key, to the order that an earlier release signed.
     Orders = b'k',
     /// A sequence that an earlier release left with no outcome, to the key of the row with its request. The import deletes these.

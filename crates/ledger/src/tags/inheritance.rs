@@ -1,7 +1,9 @@
 //! Carries the tree of tags through an export into a new network. There may be billions, so they are streamed in order.
 
+use std::collections::BTreeMap;
+
 use epochal_protocol::state_tree::{RECORDS_PER_LEAF, Record};
-use epochal_protocol::{Hash, Outcome};
+use epochal_protocol::{ClientId, Hash, KeyChain, Outcome};
 use serde::{Deserialize, Serialize};
 
 use super::search::{
@@ -22,6 +24,9 @@ pub struct InheritedTags {
     /// What a later export has instead: the slots are in a file, and come with the opening accounts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     file: Option<TagsFile>,
+    /// What stands for the keys of each client that has a key book. The keys themselves are the client's to keep.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub books: BTreeMap<ClientId, KeyChain>,
 }
 
 /// The slots of a file of tags, which has them in ascending order and nothing else.
@@ -60,7 +65,12 @@ impl InheritedTags {
 
     /// The tags with this salt and these slots, which the genesis then lists itself, and so holds in memory.
     pub fn listed(salt: Hash, slots: Vec<Hash>) -> Self {
-        Self { salt, slots, file: None }
+        Self { salt, slots, file: None, books: BTreeMap::new() }
+    }
+
+    /// The same tags, with the slots of their file listed instead.
+    pub fn with_slots(self, slots: Vec<Hash>) -> Self {
+        Self { slots, file: None, ..self }
     }
 
     /// The salt of their hashes.
@@ -85,6 +95,7 @@ impl InheritedTags {
             salt: Hash(records.record(root - RECORDS_PER_LEAF)?),
             slots: Vec::new(),
             file: Some(tally.file()),
+            books: BTreeMap::new(),
         })
     }
 

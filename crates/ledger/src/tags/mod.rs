@@ -13,7 +13,7 @@ mod search;
 mod tests;
 
 use epochal_protocol::state_tree::RECORDS_PER_LEAF;
-use epochal_protocol::{KeyTag, MemberId, Operation, Outcome, Request, RequestId, Sender, Sequence, Time};
+use epochal_protocol::{KeyTag, MemberId, Outcome, Request, RequestId, Sender, Sequence, Time};
 use serde::{Deserialize, Serialize};
 
 pub use self::inheritance::{InheritedTags, WrongTags};
@@ -79,11 +79,6 @@ pub fn answer(
     Ok(TagAnswer { is_used, count: quota(registry, records, sender, member)?.used })
 }
 
-/// Whether the request uses its tag up, if it is the first with it. A late void only asks.
-pub fn would_claim(request: &Request, now: Time) -> bool {
-    request.deadline().is_none_or(|deadline| now < deadline) || request.operation() != Operation::Void
-}
-
 /// Whether the request would use a new tag that the ledger cannot keep. `member` is its sender's, if that is a client.
 ///
 /// It then gets no entry, since an outcome that the tree lacks would not be final for its key.
@@ -96,7 +91,7 @@ pub fn lacks_room(
 ) -> Result<bool, Damage> {
     let sender = request.id().sender;
     let KeyQuota { used, limit } = quota(registry, records, sender, member)?;
-    if used < limit && registry.header.heap.is_open_to_members() || !would_claim(request, now) {
+    if used < limit && registry.header.heap.is_open_to_members() || request.only_asks_at(now) {
         return Ok(false);
     }
     Ok(!match records.recall_tag((sender, tag), used) {
@@ -168,6 +163,34 @@ pub fn use_tag(
         set(context, search, id.sequence.0)?;
     }
     Ok(first.map(Sequence))
+}
+
+/// The sequence of the sender's first request with this tag, if it has one. `search` is as for [`use_tag`].
+pub fn first_use(
+    context: &mut ExecutionContext,
+    (sender, tag): (Sender, KeyTag),
+    search: Option<Search>,
+) -> Result<Option<Sequence>, Damage> {
+    let subject = Subject::Tag(sender, tag);
+    let first = match search {
+        Some(mut search) => number_at(search.finish(context.state)?, subject),
+        None => get(context.state, context.registry.header.tags, subject)?,
+    };
+    Ok(first.map(Sequence))
+}
+
+/// Counts one more key book of a member's clients, unless they have opened so many.
+pub fn count_book(context: &mut ExecutionContext, member: MemberId, limit: u64) -> Result<bool, Damage> {
+    if context.registry.header.tags == 0 {
+        begin_tree(context)?;
+    }
+    let subject = Subject::CountOfBooks(member);
+    let mut search = Search::begin(context.state, context.registry.header.tags)?(subject);
+    let count = number_at(search.finish(context.state)?, subject).unwrap_or(0);
+    if count < limit {
+        set(context, search, count + 1)?;
+    }
+    Ok(count < limit)
 }
 
 fn counter(sender: Sender, member: Option<MemberId>) -> Subject {

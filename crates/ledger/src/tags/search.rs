@@ -23,6 +23,8 @@ pub enum Subject {
     CountOfClients(MemberId),
     /// The same for another sender, which a member's clients thus cannot hinder.
     CountOf(Sender),
+    /// How many key books a member's clients have opened.
+    CountOfBooks(MemberId),
 }
 
 /// Where a search ends.

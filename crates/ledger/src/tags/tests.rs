@@ -7,6 +7,8 @@ use epochal_protocol::{
     ClientId, Epoch, Hash, LedgerHead, NetworkId, Position, Refusal, SecretKey, SigningDomain, Stake,
 };
 
+use epochal_protocol::Operation;
+
 use super::*;
 use crate::execution::Run;
 use crate::layout::Leaf;

@@ -309,6 +309,9 @@ pub fn entries() -> Vec<Value> {
         (with_nonce(), Outcome::Done),
         (fence(), Outcome::Fenced(found.into())),
         (with_tag(), Outcome::Repeated { first: Sequence(3) }),
+        (for_the_book(1), Outcome::Refused(Refusal::TooManyKeyBooks)),
+        (for_the_book(2), Outcome::PartlyRefused(vec![(1, Refusal::Behind)])),
+        (with_tag(), Outcome::Refused(Refusal::KeysMoved)),
     ];
     contents.chain(last.map(|(request, outcome)| Content::Request { request, outcome })).map(vector).collect()
 }
@@ -328,6 +331,17 @@ fn with_nonce() -> Request {
 fn with_tag() -> Request {
     let (id, key) = (RequestId { sender: client(1), sequence: Sequence(SEQUENCE) }, key(client(1)));
     let body = Request::body_with_tag(id, &pay(1, 2, 3), DEADLINE, KeyTag(*b"sixteen byte tag"));
+    Request::assemble(key.public(), &body, key.sign(NETWORK, SigningDomain::Request, &body)).unwrap()
+}
+
+fn for_the_book(keys: u8) -> Request {
+    let (id, key) = (RequestId { sender: client(1), sequence: Sequence(SEQUENCE) }, key(client(1)));
+    let transfers = vec![transfer(1, 2, 3); keys.into()];
+    let (operation, tags) = (
+        Transfers { all_or_nothing: false, transfers },
+        Vec::from_iter((1..=keys).map(|it| KeyTag([it; _]))),
+    );
+    let body = Request::body_for_book(id, &operation, DEADLINE, Position(2), &tags);
     Request::assemble(key.public(), &body, key.sign(NETWORK, SigningDomain::Request, &body)).unwrap()
 }
 

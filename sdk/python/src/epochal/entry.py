@@ -75,6 +75,9 @@ class Refusal(enum.StrEnum):
     PAYEE_REMOVED = enum.auto()
     PAYEE_BACKLOG = enum.auto()
     HOLD_TOO_LONG = enum.auto()
+    BEHIND = enum.auto()
+    KEYS_MOVED = enum.auto()
+    TOO_MANY_KEY_BOOKS = enum.auto()
 
 
 @dataclass(frozen=True)

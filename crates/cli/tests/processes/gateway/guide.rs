@@ -15,7 +15,7 @@ fn the_guide_works() {
     let _localnet = localnet::start(folder.path());
     let printed = succeeds(shell(folder.path(), &(STOP_JOBS.to_owned() + &blocks("docs/gateway.md", "sh"))));
     let balance = |account| command::json(folder.path(), &format!("balance {account}"))["balance"].take();
-    assert_eq!([1, 2, 10].map(balance), [1_002_099, 997_000, 3_000], "{printed}");
+    assert_eq!([1, 2, 10].map(balance), [1_003_099, 997_000, 3_000], "{printed}");
     assert!(
         printed.contains(r#"["hold","accept","return"]"#) && !printed.contains(r#""error""#),
         "{printed}"

@@ -140,6 +140,8 @@ impl Gateway {
             message.as_str().filter(|message| message.contains("give_up_keys")).map(String::from)
         });
         let setting = asked.split('`').find(|part| part.starts_with("give_up_keys")).unwrap();
+        let config = self.folder.join(format!("{}.toml", self.host));
+        fs::write(&config, fs::read_to_string(&config).unwrap().replace("give_up_keys", "# before")).unwrap();
         self.restart_with(setting);
         asked
     }
@@ -238,6 +240,12 @@ impl Api {
     #[track_caller]
     pub fn get(&self, status: u16, path: &str) -> Value {
         expect(status, parsed(self.send(path, &[], None).unwrap()))
+    }
+
+    /// Calls a key off, and gives the answer's status.
+    pub fn delete(&self, key: &str) -> u16 {
+        let request = self.http.delete(format!("{}/v1/orders/{key}", self.url)).bearer_auth(&self.token);
+        RUNTIME.block_on(async { request.timeout(self.timeout).send().await.unwrap().status().as_u16() })
     }
 
     /// Every event so far.

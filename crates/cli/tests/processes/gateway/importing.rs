@@ -257,3 +257,29 @@ fn an_old_key_does_not_pay_again_after_an_export_though_its_former_store_is_behi
         });
     }
 }
+
+#[test]
+fn an_old_key_and_a_new_one_each_pay_once_through_the_move_to_a_key_book() {
+    let (mut cluster, _postgres, [calls, _]) = unpack("486dc0ef");
+    let mut gateway = gateway_of(&cluster, 0, "store = 'store'\nkey_file = 'keys'");
+    import_through_kills(&mut gateway, "486dc0ef");
+    let pay = |gateway: &Gateway, key: &str| {
+        gateway.api().post(200, PAY, key, &payment("0", "1", "0.01"))["position"].take()
+    };
+    let permanent = pay(&gateway, "permanent");
+    assert_eq!(gateway.metric("keys"), 0);
+    cluster.resolve("allow-version 4");
+    cluster.close_epoch();
+    let mut more = 0..;
+    until("it uses its book", || {
+        pay(&gateway, &format!("new-{:?}", more.next())) != 0 && gateway.metric("keys") > 0
+    });
+    let booked = pay(&gateway, "booked");
+    drop(gateway);
+
+    let empty = gateway_of(&cluster, 0, "store = 'empty'\nkey_file = 'no-keys'");
+    assert_eq!([pay(&empty, "permanent"), pay(&empty, "booked")], [permanent, booked]);
+    for call in calls.iter().filter(|call| call.position.is_some()) {
+        assert_eq!(repeat(&empty, call).1["position"], call.position.unwrap());
+    }
+}

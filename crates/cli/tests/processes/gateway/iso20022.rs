@@ -430,12 +430,13 @@ fn a_forgotten_return_that_settles_just_before_the_fence_is_not_reported_as_reje
     payee.kill();
 
     let restored = banks.gateway_with(1, &format!("{}\nshares_client = true", postgres.setting()));
-    let (b, lock) = (restored.api(), postgres.lock(&format!("{}, 0", i32::from_be_bytes(*b"Epoc"))));
+    // The gateway takes this lock to record that it has recovered.
+    let (b, lock) = (restored.api(), postgres.lock(&format!("{}, 3", i32::from_be_bytes(*b"Epoc"))));
     let repeat =
         || eventually("an answer", || Some(send(&b, &pay_back)).filter(|it| !it.starts_with("PDNG")));
     let answer = thread::scope(|scope| {
         let repetition = scope.spawn(repeat);
-        until("the gateway has searched the log", || postgres.has_lock("objid = 0 AND NOT granted"));
+        until("the gateway has all but recovered", || postgres.has_lock("objid = 3 AND NOT granted"));
         let forgotten = "--amount 1.00 --details details --as 1 --key client-1.key";
         succeeds(banks.path(), &format!("return {} {forgotten}", text(&settled["id"])));
         drop(lock);

@@ -1,5 +1,6 @@
 //! `epochal gateway`, called over HTTP as a bank's systems would.
 
+mod batches;
 mod callers;
 mod cursors;
 mod events;
@@ -19,6 +20,7 @@ mod iso_meaning;
 mod iso_sepa;
 mod iso_status;
 mod iso_whose;
+mod key_files;
 mod kills;
 mod limits;
 mod lone_endpoint;

@@ -1,7 +1,12 @@
 //! Signs as bank 0's client, and not through a gateway.
 
 use epochal_client::{Client, Network, Options, VerifiedReceipt};
-use epochal_protocol::{ClientId, NetworkId, Operation, Request, RequestId, SecretKey, Sender, Sequence};
+use epochal_protocol::limits::MAX_BOOKED_KEYS;
+use epochal_protocol::{
+    AccountId, ClientId, KeyTag, NetworkId, Operation, Reference, Request, RequestId, SecretKey, Sender,
+    Sequence, SigningDomain, Time, Transfer,
+};
+use futures_util::future::join_all;
 use tokio::runtime::Runtime;
 
 use super::harness::Banks;
@@ -44,6 +49,46 @@ impl Outsider {
 
     pub fn submit(&self, request: &Request) -> Result<VerifiedReceipt, epochal_client::Error> {
         self.runtime.block_on(self.client.submit(request, DEADLINE))
+    }
+
+    /// Adds at least so many keys to the client's key book, and returns its count. They are late, and so move no money.
+    pub fn use_keys(&self, count: u64) -> u64 {
+        let (client, sender) = (&self.client, Sender::Client(ClientId(0)));
+        let transfer =
+            Transfer { from: AccountId(2), to: AccountId(3), amount: 1, reference: Reference([0; _]) };
+        let operation =
+            Operation::Transfers { all_or_nothing: false, transfers: vec![transfer; MAX_BOOKED_KEYS] };
+        let read = async || client.key_book(ClientId(0), None, DEADLINE).await.unwrap();
+        self.runtime.block_on(async {
+            let next = client.sequences(sender, DEADLINE).await.unwrap().next.0;
+            let (mut book, mut sequences) = (read().await, next..);
+            let goal = book.head.chain.count + count;
+            while let wanted @ 1.. = goal.saturating_sub(book.head.chain.count) {
+                let sign = |sequence: u64| {
+                    let tag = |nth: usize| {
+                        KeyTag(
+                            *blake3::hash(format!("{sequence} {nth}").as_bytes())
+                                .as_bytes()
+                                .first_chunk()
+                                .unwrap(),
+                        )
+                    };
+                    let (id, tags) = (
+                        RequestId { sender, sequence: Sequence(sequence) },
+                        Vec::from_iter((0..MAX_BOOKED_KEYS).map(tag)),
+                    );
+                    let body = Request::body_for_book(id, &operation, Time(0), book.position, &tags);
+                    let signature = self.key.sign(self.network(), SigningDomain::Request, &body);
+                    Request::assemble(self.key.public(), &body, signature).unwrap()
+                };
+                let requests = Vec::from_iter(
+                    sequences.by_ref().take((wanted as usize).div_ceil(MAX_BOOKED_KEYS).min(128)).map(sign),
+                );
+                join_all(requests.iter().map(|request| client.submit(request, DEADLINE))).await;
+                book = read().await;
+            }
+            book.head.chain.count
+        })
     }
 
     /// Every request of the client's in the log, oldest first.

@@ -28,7 +28,7 @@ pub fn in_use<const N: usize>(banks: &Banks, settings: impl Fn(usize) -> String)
 }
 
 /// Has the ledger take no request of the client's until the result is called, though it goes on.
-fn suspend(banks: &Banks) -> impl FnOnce() {
+pub fn suspend(banks: &Banks) -> impl FnOnce() {
     let run = |change: &str| {
         succeeds(banks.path(), &format!("member {change} --as 0 --key localnet/operator-0.key"))
     };
@@ -37,7 +37,7 @@ fn suspend(banks: &Banks) -> impl FnOnce() {
     move || _ = run(&format!("rotate-client 0 {key}"))
 }
 
-fn look_up(api: &Api, key: &str) -> u16 {
+pub fn look_up(api: &Api, key: &str) -> u16 {
     let answer = || api.send(&format!("/v1/orders/{key}"), &[], None).ok().map(|it| it.0);
     eventually("an answer that is final", || answer().filter(|status| ![202, 503].contains(status)))
 }

@@ -62,5 +62,8 @@ public enum Refusal {
     NOT_QUEUED,
     PAYEE_REMOVED,
     PAYEE_BACKLOG,
-    HOLD_TOO_LONG
+    HOLD_TOO_LONG,
+    BEHIND,
+    KEYS_MOVED,
+    TOO_MANY_KEY_BOOKS
 }

@@ -19,14 +19,18 @@ public final class Request implements Embedded {
     private static final int TAG_BYTES = 16;
     private static final int MAX_BYTES = 48 << 10;
 
-    /** The part of a request that is signed. A nonce means nothing to the ledger, unless it begins a tag. */
+    /**
+     * The part of a request that is signed. A nonce means nothing to the ledger, unless it begins a tag. Only a request
+     * for a key book has {@code more}. Its last three fields are then a position and the tags of its keys.
+     */
     public record Body(
             Sender sender,
             long sequence,
             Operation operation,
             @Trailing Optional<Instant> deadline,
             @Trailing Optional<Long> nonce,
-            @Trailing Optional<Long> tagEnd) {
+            @Trailing Optional<Long> tagEnd,
+            @Trailing Bytes more) {
         /** Checks that the sender may ask for it. */
         public Body {
             require(operation.mayBeSentBy(sender.role()), "a sender of that kind may not ask for this operation");
@@ -44,6 +48,23 @@ public final class Request implements Embedded {
             require(nonce.isEmpty() || deadline.isPresent(), "a nonce follows a deadline");
             require(tagEnd.isEmpty() || nonce.isPresent(), "a tag begins with the nonce");
             require(tagEnd.isEmpty() || !(operation instanceof Operation.Fence), "a fence takes no idempotency key");
+            int keys = operation.bare() instanceof Operation.Transfers batch
+                    ? batch.transfers().size()
+                    : 1;
+            require(
+                    more.size() == 0 || (tagEnd.isPresent() && more.size() == keys * TAG_BYTES - Long.BYTES),
+                    "a request for a key book has one tag, or one for each transfer");
+        }
+
+        /** Creates one that is not for a key book. */
+        public Body(
+                Sender sender,
+                long sequence,
+                Operation operation,
+                Optional<Instant> deadline,
+                Optional<Long> nonce,
+                Optional<Long> tagEnd) {
+            this(sender, sequence, operation, deadline, nonce, tagEnd, Bytes.of());
         }
 
         /** Creates one without a tag. */
@@ -122,13 +143,18 @@ public final class Request implements Embedded {
 
     /** Returns its nonce, or the first half of its tag. */
     public Optional<Long> nonce() {
-        return body().nonce();
+        return body().nonce().filter(unused -> !isBooked());
     }
 
     /** Returns the hash of its idempotency key. The ledger executes only a sender's first request with each. */
     public Optional<Bytes> tag() {
         int end = bytes.length - SIGNATURE_BYTES;
-        return body().tagEnd().map(unused -> Bytes.of(Arrays.copyOfRange(bytes, end - TAG_BYTES, end)));
+        boolean hasTag = body().tagEnd().isPresent() && !isBooked();
+        return hasTag ? Optional.of(Bytes.of(Arrays.copyOfRange(bytes, end - TAG_BYTES, end))) : Optional.empty();
+    }
+
+    private boolean isBooked() {
+        return body().more().size() > 0;
     }
 
     /**
@@ -136,8 +162,8 @@ public final class Request implements Embedded {
      * tag is meant only for that key, and one that is late only asks about it.
      */
     public boolean callsOff(Request other, Instant time) {
-        boolean isMeant = tag().isEmpty()
-                || (tag().equals(other.tag()) && time.isBefore(deadline().orElseThrow()));
+        boolean isMeant = body().tagEnd().isEmpty()
+                || (tag().isPresent() && tag().equals(other.tag()) && time.isBefore(deadline().orElseThrow()));
         return isMeant && isVoid() && !other.isVoid();
     }
 

@@ -1,0 +1,119 @@
+//! Many payments in one call, each under its own idempotency key and with its own answer.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Request, State};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::gateway::{Gateway, SHARED};
+use crate::http::Problem;
+use crate::intake::mostly_ready;
+use crate::json::input::{self, Options};
+use crate::json::orders::{Answer, DEFAULT_WAIT_SECONDS, NewPayment, Order};
+use crate::order::Grouping;
+
+const MAX_PAYMENTS: usize = 10_000;
+const MAX_BODY_BYTES: usize = 8 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewBatch {
+    /// From 1 to 10,000, in at most 8 MiB. They run in any order, and each stands or falls by itself.
+    payments: Vec<KeyedPayment>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct KeyedPayment {
+    /// Its idempotency key. It is the same key in a batch, in a single call and in a look-up.
+    key: String,
+    payment: NewPayment,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Batch {
+    /// One for each payment, in the same order.
+    answers: Vec<BatchAnswer>,
+}
+
+/// What a single call with that key and payment would have answered.
+#[derive(Serialize, ToSchema)]
+pub struct BatchAnswer {
+    /// Its HTTP status. After 202 or 503, give the payment again, alone or in any batch.
+    status: u16,
+    /// It comes with 200, 202 and 402.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    order: Option<Order>,
+    /// It comes with any other status.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    problem: Option<Problem>,
+}
+
+impl From<Result<Answer, Error>> for BatchAnswer {
+    fn from(result: Result<Answer, Error>) -> Self {
+        match result.map(Answer::into_parts).map_err(Problem::of) {
+            Ok((status, order)) => Self { status: status.as_u16(), order: Some(order), problem: None },
+            Err((status, problem)) => Self { status: status.as_u16(), order: None, problem: Some(problem) },
+        }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct BatchOptions {
+    /// How many seconds to wait for the outcomes: 10 by default, and at most 60.
+    wait: Option<u32>,
+    /// Whether payments to different accounts may share an entry. That is faster, but each payee's receipt then shows the others.
+    mixed: Option<bool>,
+}
+
+/// The keys that a header can hold. Any other could not be repeated in a single call, or would be one of the gateway's own.
+fn check_key(key: &str) -> Result<(), Error> {
+    const _: () = assert!(SHARED < ' ');
+    match key.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
+        true => Ok(()),
+        false => Err(Error::Invalid("key: it takes printable characters of ASCII".into())),
+    }
+}
+
+/// Make many payments
+///
+/// A 200 says only that the batch was read. Each payment has its own status.
+#[utoipa::path(post, path = "/v1/batches", tag = "orders", params(BatchOptions), request_body = NewBatch,
+    responses((status = 200, description = "Each payment's answer", body = Batch), (status = "default", description = "No outcome", body = Problem)))]
+pub async fn pay_all(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Options(BatchOptions { wait, mixed }): Options<BatchOptions>,
+    request: Request,
+) -> Result<Json<Batch>, Error> {
+    let wait = input::wait(wait.unwrap_or(DEFAULT_WAIT_SECONDS))?;
+    let NewBatch { payments } = input::object(request, MAX_BODY_BYTES, BODY_TIMEOUT).await?;
+    if !(1..=MAX_PAYMENTS).contains(&payments.len()) {
+        return Err(Error::Invalid(format!("payments: a batch has 1 to {MAX_PAYMENTS}")));
+    }
+    let read = async |KeyedPayment { key, payment }| {
+        check_key(&key)?;
+        Ok::<_, Error>((key, payment.into_order(&gateway).await?))
+    };
+    let (mut orders, mut flaws) = (Vec::with_capacity(payments.len()), Vec::with_capacity(payments.len()));
+    for order in mostly_ready(payments.into_iter().map(read)).await {
+        flaws.push(order.map(|order| orders.push(order)).err());
+    }
+    let grouping = if mixed == Some(true) { Grouping::Mixed } else { Grouping::ByPayee };
+    let mut statuses = gateway.submit_all(&caller, orders, grouping, wait).await.into_iter();
+    let mut answers = Vec::with_capacity(flaws.len());
+    for flaw in flaws {
+        let status = flaw.map_or_else(|| statuses.next().expect("each order has a status"), Err);
+        answers.push(async { Answer::new(&gateway, status?, false).await }.await.into());
+    }
+    Ok(Json(Batch { answers }))
+}
