@@ -37,6 +37,7 @@ These changed.
 | Test | Change |
 |---|---|
 | `Proxy`, and `DistantTest`'s validators | The Rust client reads even one balance in a batch, so lies about a lone balance would never have been told. `BalanceBatches` tells each of them inside the batch |
+| `Proxy` | It asks for feeds and statements with a proof for each entry, which is the form that the tests forge |
 | `TlsTest` | Its certificates have `CA:FALSE`, as the runbook's do. It signs the token for another endpoint itself, and first shows that one signed so is taken |
 | `KeysTest` | The Rust client's words for a module that is missing. Its own way into the module now prints a banner |
 | `RenewalTest`, `FarSequenceTest` | They write the renewal's file, and declare the proof that they forge, themselves |

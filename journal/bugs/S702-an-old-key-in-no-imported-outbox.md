@@ -18,4 +18,4 @@ The cost falls on a sender that lost or deleted such files, or whose hardware ke
 **What stays open is a proved limit.** Release 02233261 signed a keyed payment just as one with no key, so one log needs opposite answers ([2400](../2400-which-like-payments-are-doubted.md)).
 A key of 486dc0ef also leaves no trace if the import has neither its folder nor its entry: the history is waived, which the import reports, or is of an earlier network, or a signed file settles after the import.
 
-**Tests.** In `sdk/faults`, `test_a_key_of_486dc0ef_whose_outbox_was_left_out_pays_once` and `test_no_key_of_486dc0ef_pays_again_although_its_outbox_was_left_out`, which runs on that release's own files. `test_an_old_key_whose_outbox_was_left_out_pays_once` is expected to fail. The model is `spec/handover/src/importing.rs`.
+**Tests.** In `sdk/faults`, `test_a_key_of_486dc0ef_whose_outbox_was_left_out_pays_once`, `test_a_killed_import_loses_no_half_…` and `test_no_key_of_486dc0ef_pays_again_although_its_outbox_was_left_out`, which runs on that release's own files. `test_an_old_key_whose_outbox_was_left_out_pays_once` is expected to fail. The model is `spec/handover/src/importing.rs`.

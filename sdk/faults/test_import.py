@@ -278,6 +278,30 @@ def test_a_key_of_486dc0ef_whose_outbox_was_left_out_pays_once(net: Net, command
     assert (position_of(command, "new"), net.paid()) == (position_of(second, "new"), 400)
 
 
+def test_a_killed_import_loses_no_half_and_many_threads_may_then_ask_about_theirs(
+    net: Net, command: Command
+) -> None:
+    """S702. The log is read from its end, so each kill comes after some halves have been entered."""
+    profile, sender = epochal.Profile.read(net.home / "epochal.toml"), epochal.Sender.client(0)
+    order, old = epochal.Transfers.of([epochal.Transfer(PAYER, PAYEE, 1)]), range(1, 901)
+    with epochal.Client(profile) as client, ThreadPoolExecutor(32) as pool:
+        key, network = profile.open_key(), client.light_client.network
+        halves = {nth: reference_of(str(nth))[:8] for nth in old}
+        requests = [sign_tagged(key, network, sender, nth, order, None, halves[nth]) for nth in old]
+        positions = [it.entry.position for it in pool.map(client.submit, requests)]
+        net.move_to_version(3)
+        for nth in 500, 200:
+            with net.losing_answers_after(halves[nth]):
+                kill_import(net, command, [Path("--no-old-keys")])
+        assert is_refused_for(command, "1", "epochal outbox import")
+        assert import_keys(net, f"--no-old-keys --profile {command.profile}")["left_out"] == len(old)
+        outbox = epochal.Outbox(command.outbox, network, key, sender)
+        paid = pool.map(
+            lambda nth: client.submit_once(outbox, str(nth), order).entry.position, range(1, 1001)
+        )
+        assert (list(paid)[: len(old)], net.paid()) == (positions, 1000)
+
+
 @pytest.mark.known_bug("S702")
 def test_an_old_key_whose_outbox_was_left_out_pays_once(net: Net, command: Command) -> None:
     pay_untagged(Command(net.profile("lost")), "rent")
