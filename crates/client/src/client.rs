@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use epochal_api::problem::Code;
@@ -47,8 +48,16 @@ struct Shared {
     submissions: Arc<Pipeline<Submission>>,
     reads: Arc<Pipeline<Read>>,
     readers: Readers,
+    position_reads: PositionReads,
     /// The address book tells it of the committee's endpoints for as long as it is held.
     subscriber: Mutex<Option<Arc<dyn Subscriber>>>,
+}
+
+/// The readings of the position's file, which are numbered as they begin.
+#[derive(Default)]
+struct PositionReads {
+    begun: AtomicU64,
+    highest_ended: AtomicU64,
 }
 
 /// What must know of a client's endpoints.
@@ -79,6 +88,7 @@ impl Client {
             submissions,
             reads,
             readers: Readers::default(),
+            position_reads: PositionReads::default(),
             subscriber: Mutex::default(),
         }));
         client.connect_to(endpoints, follows_committee);
@@ -187,6 +197,21 @@ impl Client {
     pub fn min_position(&self) -> Result<Position, Error> {
         if let Some(disk) = self.0.verifier.disk.get() {
             self.resume(disk.file.read().map_err(|error| unusable_disk(Stage::NotSent, &error))?);
+        }
+        Ok(self.seen())
+    }
+
+    /// The same, for calls that start together. Any reading of the file that began after a call did serves that call.
+    async fn shared_min_position(&self) -> Result<Position, Error> {
+        if self.0.verifier.disk.get().is_some() {
+            let PositionReads { begun, highest_ended } = &self.0.position_reads;
+            let earlier = begun.load(SeqCst);
+            tokio::task::yield_now().await;
+            if highest_ended.load(SeqCst) <= earlier {
+                let own = begun.fetch_add(1, SeqCst) + 1;
+                self.min_position()?;
+                highest_ended.fetch_max(own, SeqCst);
+            }
         }
         Ok(self.seen())
     }
@@ -322,7 +347,7 @@ impl Client {
             return Err(Error::Usage(format!("there is no account {account}: their numbers are below 2^40")));
         }
         let call = |deadline| async move {
-            let read = Read { account, seen: self.min_position()?.max(at_least) };
+            let read = Read { account, seen: self.shared_min_position().await?.max(at_least) };
             let began = Instant::now();
             let answer = self.0.reads.call(read, deadline).await?;
             self.keep_verified(began, deadline).await.map(|()| answer)
@@ -444,6 +469,7 @@ impl Client {
                 submissions: submissions.clone(),
                 reads: reads.clone(),
                 readers: Readers::default(),
+                position_reads: PositionReads::default(),
                 subscriber: Mutex::default(),
             };
             Self(Arc::new(shared))
