@@ -32,7 +32,8 @@ The µs are the whole JVM's, for each transfer. The first row is of a JVM that i
 and the old SDK pays for a pairing in Java with each. That was not checked. Against its best figure the factor is 4.3 to 5.
 
 One run of the reads gave these rates, before and now: a statement's lines 12,400 and 60,200, a feed's 12,300 and 41,600, the log's 71,600 and 100,000, one balance at a time 519 and 1,189,
-64 at once 13,100 and 14,900, and 512 at once **22,500 and 19,900**. All of a client's proofs are now checked on one thread, where each of Java's callers could check its own.
+64 at once 13,100 and 14,900, and 512 at once **22,500 and 19,900**. The core's one thread spent half of its time in the kernel, where each read looked at the position's folder.
+Reads that start together now share one look. By itself, that took a list of balances from 24,600 to 50,600 and 50,900 a second, and 512 callers from 17,200 to 18,200 to between 16,500 and 29,500, with the low figures while the JVM compiled.
 
 One thread signs and submits, so it sets the rate. In a profile it had half of the processor's time, and 69% of that was in the library, which there does little but sign. The kernel had 14%, probably to wake the core.
 So gathering calls in Java could gain about a sixth, and would need a timer that a lone caller pays for. It was not built. The parts were not measured one by one.
@@ -51,6 +52,7 @@ On another Unix, two class loaders must not share those files. A hardware module
 ## What Java's tests found in the Rust client
 
 - A call that no validator answered ended as unknown, although a poll had met a fork meanwhile. It now reports the fork.
+- Each save of trust verified every checkpoint in the file again, under its lock. On a loaded machine with epochs of 2 s, one of eight clients of one file then could not save its position in time. A save now verifies only what its client lacks.
 - A trust file that was a dangling link passed for none, and the error asked for a digest. It now names the link.
 
 ## What users lose

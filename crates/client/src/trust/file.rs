@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use epochal_protocol::{Hash, LightClient, TrustError, codec};
 
@@ -58,7 +59,7 @@ pub(super) fn merge_behind(fence: &Fence, light_client: &LightClient) -> io::Res
 
 /// The caller holds the lock.
 fn add(light_client: &LightClient, path: &Path) -> io::Result<LightClient> {
-    let (mut merged, mut digests) = match read(path) {
+    let (mut merged, mut digests) = match read_beside(light_client, path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => (None, BTreeSet::new()),
         saved => saved.map(|(saved, digests)| (Some(saved), digests))?,
     };
@@ -113,6 +114,28 @@ fn read(path: &Path) -> io::Result<(LightClient, BTreeSet<Hash>)> {
     Ok((LightClient::load(saved).map_err(io::Error::other)?, digests.into_iter().collect()))
 }
 
+/// Like [`read`], except that a checkpoint which this light client has verified is taken from it. A merge holds the lock, and would
+/// otherwise keep every program waiting for a pairing for each epoch of the trusting period.
+fn read_beside(known: &LightClient, path: &Path) -> io::Result<(LightClient, BTreeSet<Hash>)> {
+    let (mut saved, digests) = decode(path)?;
+    let own = known.heard().iter().skip_while(|own| own.checkpoint.epoch() <= saved.pinned.epoch());
+    let shared = saved.heard.iter().zip(own).take_while(|((_, kept), own)| kept.checkpoint == own.checkpoint);
+    let shared = Vec::from_iter(shared.map(|((at, _), own)| (*at, own.clone())));
+    if shared.is_empty() {
+        return read(path);
+    }
+    let rest = saved.heard.split_off(shared.len());
+    saved.heard = shared;
+    let mut trust = LightClient::resume(saved).map_err(io::Error::other)?;
+    for (at, certified) in rest {
+        match trust.update_despite_expiry(Arc::unwrap_or_clone(certified), at) {
+            Ok(_) | Err(TrustError::Conflict(_)) => {}
+            Err(error) => return Err(io::Error::other(error)),
+        }
+    }
+    Ok((trust, digests.into_iter().collect()))
+}
+
 fn write(light_client: &LightClient, digests: &BTreeSet<Hash>, path: &Path) -> io::Result<()> {
     replace_privately(path, &[MAGIC, &codec::encode(&(light_client.save(), digests))].concat())
 }
@@ -124,4 +147,26 @@ fn a_trust_file_of_the_first_release_opens() {
         std::fs::write(&file, hex::decode(case["hex"].as_str().unwrap()).unwrap()).unwrap();
         assert_eq!(load(file.path()).unwrap().latest().digest().to_string(), case["latest"]);
     }
+}
+
+/// A spoilt signature shows whether it was looked at.
+#[test]
+fn a_merge_verifies_only_the_checkpoints_that_its_light_client_lacks() {
+    let vectors = std::fs::read(concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/vectors.json")).unwrap();
+    let vectors: serde_json::Value = serde_json::from_slice(&vectors).unwrap();
+    let blob = |name: &str| hex::decode(vectors["blobs"][name].as_str().unwrap()).unwrap();
+    let certified = |name| codec::decode::<epochal_protocol::CertifiedCheckpoint>(&blob(name)).unwrap();
+    let behind = LightClient::new(certified("checkpoint 0").checkpoint).unwrap();
+    let mut ahead = behind.clone();
+    ahead.update_despite_expiry(certified("checkpoint 1"), now()).unwrap();
+
+    let (folder, first) = (tempfile::tempdir().unwrap(), blob("checkpoint 1"));
+    let path = folder.path().join("epochal.trust");
+    write(&ahead, &BTreeSet::new(), &path).unwrap();
+    let mut bytes = std::fs::read(&path).unwrap();
+    let start = bytes.windows(first.len()).position(|it| it == first).unwrap();
+    bytes[start + first.len() - 1] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    assert!(load(&path).is_err() && merge(&behind, &path).is_err());
+    assert_eq!(merge(&ahead, &path).unwrap().latest(), ahead.latest());
 }
