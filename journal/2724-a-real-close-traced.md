@@ -50,7 +50,7 @@ We did not time the changes apart on real processes. Before them the waits staye
 ## The target is missed, and the close is no longer the main reason
 
 A calm second's p99 is already about 300 ms, where the simulator gives 197. The newcomer's sync and its replay each raised one or two seconds by up to 70 ms, and set no worst window.
-Under the newcomer as leader, calm seconds were 40 to 80 ms worse. Neither that nor the calm tail has been traced. Each validator has two workers here, and the busiest serves over a third of the clients.
+Under the newcomer as leader, calm seconds were 25 to 80 ms worse. Neither that nor the calm tail has been traced.
 
 ## What we did not build
 
