@@ -67,6 +67,8 @@ pub(crate) struct ViewTimer {
     has_seen_last: bool,
     /// When the view began, or last had a new QC.
     progressed: Time,
+    /// When it had last done so, at the latest commit.
+    served: Time,
     /// When we, as its leader, pinged every seat because the view has stopped since then.
     census: Option<Time>,
 }
@@ -120,6 +122,7 @@ impl ViewTimer {
             payload_seen: Time(0),
             has_seen_last: false,
             progressed: now,
+            served: now,
             census: None,
         }
     }
@@ -267,7 +270,7 @@ impl ViewTimer {
     fn deadline(&self, cx: &Context, timing: &Timing, timeouts: Timeouts) -> Time {
         let grace = self.pacemaker.turn(timeouts) - timeouts.term;
         let round = timing.fixed_delay(cx).max(timing.usual_round()).max(timing.qc_latency());
-        let brief = round + slack(cx, timing);
+        let brief = (round + slack(cx, timing)).max(timeouts.needed);
         self.pacemaker.deadline(timeouts, self.stay.deadline(cx, grace, brief, self.payload_seen))
     }
 
@@ -309,6 +312,7 @@ impl ViewTimer {
     pub fn on_renewed(&mut self, cx: &Context) {
         self.patience.on_renewed(&cx.committee, leading_member(cx, self.view()));
         self.pacemaker.renew();
+        self.served = self.progressed;
     }
 
     /// Whether a request that is forwarded now may reach the leader after its `last` block, because of the distance.
@@ -334,11 +338,11 @@ impl ViewTimer {
         assert!(view > self.view(), "views only rise");
         let timeouts = self.timeouts(cx, timing);
         // Any more than a turn was an outage, ours or the quorum's, and says nothing of the time that a view needs.
-        // A leader that stayed is judged by its last short term. It stayed only for as long as it had blocks certified.
-        let stayed_until = self.term_ends(cx, timing).min(self.progressed);
+        // A leader that stayed is judged by its last short term. In a view that failed, all since the last commit counts.
+        let has_failed = is_by_tc || self.resend_at.is_some();
+        let stayed_until = self.term_ends(cx, timing).min(if has_failed { self.served } else { cx.now });
         let stayed = (stayed_until - self.entered()).saturating_sub(timeouts.term);
         let lasted = (cx.now - (self.entered() + stayed)).min(self.pacemaker.turn(timeouts));
-        let has_failed = is_by_tc || self.resend_at.is_some();
         let used = if has_failed { lasted } else { lasted.saturating_sub(timeouts.term) };
         self.patience.end_view(&cx.committee, leading_member(cx, self.view()), used, lasted);
         self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_round() + leeway(cx, timing));
@@ -386,6 +390,7 @@ impl ViewTimer {
 
     /// Entries have committed, or an idle term has ended in good order, by a QC of `view`.
     pub fn on_commit(&mut self, view: View) {
+        self.served = self.progressed;
         if self.commits < DECAYS_PER_VIEW {
             self.commits += 1;
             self.pacemaker.decay(view);
