@@ -10,4 +10,6 @@
 
 **What was tried.** Every figure is the same with the newest rules of pacing switched off: the census, confirming before a timeout, and sitting out for slow syncs. So the test had probably passed by the luck of its one seed. The relapse has not been traced.
 
-**Test.** `a_small_site_that_liars_have_taken_over_is_served_by_the_whole_committee` keeps its seed and its limit. It fails in another way if the network is never quick for five seconds on end, if a relapse passes 2 s, or if the last second is slow.
+**Since [leaders stay](../2700-a-leader-stays.md),** it shows only under rotation, and there with seed 4 alone of those six. With leaders that stay all six pass, and no second from the sixth on has a p99 over 390 ms in seeds 1 to 5.
+
+**Test.** `a_captured_site_does_not_relapse_where_leaders_rotate` has that seed, and the same limits. `a_small_site_that_liars_have_taken_over_is_served_by_the_whole_committee` keeps its own seed, and passes either way.

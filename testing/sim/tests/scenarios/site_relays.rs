@@ -55,15 +55,25 @@ fn silent_relays_that_all_declare_one_site_do_not_starve_it() -> Verdict {
     Ok(())
 }
 
-/// They have more stake than the site, so their word on its relays prevails.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("R733", fails_with = "it did not stay quick")]
 fn a_small_site_that_liars_have_taken_over_is_served_by_the_whole_committee() -> Verdict {
+    recovers_from_a_captured_site("")
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("R733", fails_with = "it never came back")]
+fn a_captured_site_does_not_relapse_where_leaders_rotate() -> Verdict {
+    recovers_from_a_captured_site("--seed 4 --term 0")
+}
+
+/// The liars have more stake than the site, so their word on its relays prevails.
+fn recovers_from_a_captured_site(flags: &str) -> Verdict {
     let liars = [1, 2, 3, 4, 6, 7, 8, 9, 11];
     let events = ["pack-site", "silent-relay"]
         .map(|lie| liars.map(|liar| format!(" --event 0,lie,{liar},{lie}")).concat());
-    let report = run(&format!("--sites 5 --rate 500 --seconds 20{}", events.concat()))?;
+    let report = run(&format!("--sites 5 --rate 500 --seconds 20 {flags}{}", events.concat()))?;
     assert!(
         report.timeline.windows(5).any(|seconds| seconds.iter().all(|it| it.p99_ms < QUICK_MS)),
         "it was never quick for five seconds\n{report}"
