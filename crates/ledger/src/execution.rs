@@ -144,7 +144,7 @@ impl<'a> Run<'a> {
             .zip(requests.chunks(STRIDE))
             .try_for_each(|(first, stride)| self.stride(first, stride, &mut batch))?;
         self.list_removals(version);
-        Ok(())
+        self.extend_feeds()
     }
 
     /// Executes the block that closes the epoch after a disaster. It has no requests.
@@ -158,7 +158,11 @@ impl<'a> Run<'a> {
             self.governs = true;
             self.list_removals(self.context.registry.header.version);
         }
-        Ok(())
+        self.extend_feeds()
+    }
+
+    fn extend_feeds(&mut self) -> Result<(), Damage> {
+        lists::extend_feeds(&mut self.context).map(|growth| self.feeds.push(growth))
     }
 
     /// Has the directory name the removed members, from the first entry of protocol version 4 on. `version` is the block's.
@@ -191,7 +195,7 @@ impl<'a> Run<'a> {
             });
         }
         // A feed may take its salt here, and must take the same one if a replay ends the block before its first request.
-        lists::extend_feeds(&mut self.context).map(|growth| self.feeds.push(growth))
+        self.extend_feeds()
     }
 
     /// Executes a run of requests, of which the first has index `first` in the block.
@@ -255,18 +259,13 @@ impl<'a> Run<'a> {
         eligibility::judge(&self.context.registry, self.context.state, request, self.context.time)
     }
 
-    /// Extends the feeds, ends the block in the state, and computes the new ledger head. `before` is the head that the block
+    /// Ends the block in the state, and computes the new ledger head. `before` is the head that the block
     /// started from, with the block's own epoch and time.
-    pub fn finish(self, before: LedgerHead) -> Result<Execution, Damage> {
-        let Self { mut context, entries, frontier, mut feeds, skipped, governs, .. } = self;
+    pub fn finish(self, before: LedgerHead) -> Execution {
+        let Self { context, entries, frontier, feeds, skipped, governs, .. } = self;
         meter::note(Usage::UpdateTrees(entries.len()));
-        let end_block = || {
-            feeds.push(lists::extend_feeds(&mut context)?);
-            Ok(context.state.end_block())
-        };
-        let (ended, new_nodes) =
-            parallel::join(end_block, entries.len(), || grow_log_tree(frontier, &entries));
-        let (effects, state_root) = ended?;
+        let ((effects, state_root), new_nodes) =
+            parallel::join(|| context.state.end_block(), entries.len(), || grow_log_tree(frontier, &entries));
         let ledger_head = LedgerHead {
             position: Position(new_nodes.after().leaves()),
             log_root: if entries.is_empty() { before.log_root } else { new_nodes.after().root() },
@@ -275,7 +274,7 @@ impl<'a> Run<'a> {
             ..before
         };
         let page_hashes = context.state.take_page_hashes();
-        Ok(Execution { ledger_head, entries, new_nodes, effects, page_hashes, feeds, skipped, governs })
+        Execution { ledger_head, entries, new_nodes, effects, page_hashes, feeds, skipped, governs }
     }
 
     /// Whether the block's epoch is still open. The closing entry can end it partway through a block.

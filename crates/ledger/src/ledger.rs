@@ -124,7 +124,7 @@ impl Ledger {
         {
             run.context.state.put(Salt::address(registry.accounts), salt.to_record())?;
         }
-        let execution = run.finish(start)?;
+        let execution = run.finish(start);
         let tip = Tip { ledger_head: execution.ledger_head, frontier: execution.new_nodes.after().clone() };
         self.speculative.push_back(Snapshot { tip, registry });
         Ok(execution)

@@ -1,4 +1,4 @@
-//! Fork-join parallelism for the hashing at the end of a block, and for proofs.
+//! Fork-join parallelism for the hashing at the end of a block.
 //!
 //! The ledger starts no threads. On a thread that has asked for it, work is offered to the idle threads of its Rayon pool,
 //! and the caller does whatever none of them has taken. Anywhere else the same parts run one after another. The results

@@ -94,16 +94,14 @@ mod tests {
         let context = ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
         let mut run = Run::new(context, Epoch(1), Frontier::default());
         run.execute(&requests).unwrap();
-        let execution = run
-            .finish(LedgerHead {
-                epoch: Epoch(1),
-                position: Position(0),
-                time: Time(1),
-                log_root: Hash::ZERO,
-                state_root: Hash::ZERO,
-                effects_hash: Hash::ZERO,
-            })
-            .unwrap();
+        let execution = run.finish(LedgerHead {
+            epoch: Epoch(1),
+            position: Position(0),
+            time: Time(1),
+            log_root: Hash::ZERO,
+            state_root: Hash::ZERO,
+            effects_hash: Hash::ZERO,
+        });
 
         assert_eq!(state.get(FIRST_ACCOUNT + 1).unwrap(), account.to_record());
         assert_eq!(execution.skipped, [(0, Skip::WindowQuota)]);

@@ -63,8 +63,6 @@ const READ_BATCH: usize = 256;
 const AHEAD: usize = 24;
 /// How many written records one thread takes at a time. Their pages stay in the processor's caches between passes.
 const PART: usize = 256;
-/// How many proofs one thread makes at a time.
-const PROOFS_IN_PART: usize = 64;
 /// A block may change this many pages however small the cache is. With fewer, verifying the block's
 /// certificate would cost more than reading its pages.
 const MIN_BLOCK_PAGES: usize = 2048;
@@ -287,28 +285,13 @@ impl State {
     /// Proves the records under the committed root, at the least cost if they ascend.
     pub fn prove(&mut self, addresses: &[u64]) -> Result<Vec<LeafProof>, Damage> {
         self.prefetch(addresses.iter().copied())?;
-        let mut proofs = Vec::with_capacity(addresses.len());
-        // Loading a page may evict another, so each turn proves only as far as the pages are cached.
-        while let rest @ [first, ..] = &addresses[proofs.len()..] {
-            self.slot_of(*first)?;
-            let cached =
-                rest.iter().map_while(|&address| Some((address, self.cache.find(PageIndex::of(address))?)));
-            let cached = Vec::from_iter(cached);
-            let parts =
-                parallel::map(cached.chunks(PROOFS_IN_PART).collect(), |part| self.prove_cached(part));
-            proofs.extend(parts.into_iter().flatten());
-        }
-        Ok(proofs)
-    }
-
-    fn prove_cached(&self, records: &[(u64, Slot)]) -> Vec<LeafProof> {
         let mut prover = Prover::new();
-        let prove = |&(address, slot): &(u64, Slot)| {
-            let first = address - address % RECORDS_PER_PAGE;
+        let prove = |&address: &u64| {
+            let (slot, first) = (self.slot_of(address)?, address - address % RECORDS_PER_PAGE);
             let replaced = self.speculative_in(first..first + RECORDS_PER_PAGE).map(|r| (r.address, r.old));
-            prover.prove(address, self.cache.frame(slot), replaced, &self.tree)
+            Ok(prover.prove(address, self.cache.frame(slot), replaced, &self.tree))
         };
-        records.iter().map(prove).collect()
+        addresses.iter().map(prove).collect()
     }
 
     /// The next batch of pages to write, if any is due. Call it about every 50 ms, and after each

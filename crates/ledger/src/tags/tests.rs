@@ -131,16 +131,14 @@ fn beyond_the_quota_only_a_request_that_needs_no_new_slot_gets_an_entry() {
         let block = ExecutionContext::new(context.state, context.registry.clone(), time);
         let mut run = Run::new(block, epoch, Default::default());
         run.execute(&requests).unwrap();
-        let done = run
-            .finish(LedgerHead {
-                epoch,
-                position: Position(0),
-                time,
-                log_root: zero,
-                state_root: zero,
-                effects_hash: zero,
-            })
-            .unwrap();
+        let done = run.finish(LedgerHead {
+            epoch,
+            position: Position(0),
+            time,
+            log_root: zero,
+            state_root: zero,
+            effects_hash: zero,
+        });
         let outcomes = Vec::from_iter(done.entries.iter().map(|entry| entry.request().unwrap().1.clone()));
         let (repeated, asked) = (Outcome::Repeated { first: Sequence(0) }, Outcome::Refused(Refusal::Late));
         assert_eq!(outcomes, [Outcome::Done, repeated, asked, Outcome::Done]);
