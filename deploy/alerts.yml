@@ -125,7 +125,7 @@ groups:
         expr: >-
           rate(epochal_milestones_total{milestone="timed_out"}[5m])
           > ignoring (milestone) 0.09 * rate(epochal_milestones_total{milestone="entered_view"}[5m])
-          and increase(epochal_milestones_total{milestone="timed_out"}[5m]) > 3
+          and ignoring (milestone) increase(epochal_milestones_total{milestone="timed_out"}[5m]) > 3
         for: 10m
         labels: {severity: ticket}
         annotations:
