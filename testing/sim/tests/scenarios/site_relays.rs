@@ -63,7 +63,7 @@ fn a_small_site_that_liars_have_taken_over_is_served_by_the_whole_committee() ->
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("R733", fails_with = "it never came back")]
+#[epochal_known_bug::known_bug("R733", fails_with = "it was never quick for five seconds")]
 fn a_captured_site_does_not_relapse_where_leaders_rotate() -> Verdict {
     recovers_from_a_captured_site("--seed 4 --term 0")
 }
