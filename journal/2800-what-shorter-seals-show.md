@@ -13,10 +13,10 @@ A script tried it on raw deflate with a preset dictionary. It knew the bank's pa
 | Option | A made-up pacs.008 | The account's last ten digits |
 |---|---|---|
 | No compression | 1,200 to 1,450 bytes | Not found |
-| A general compressor with a fixed dictionary | About 270 | **Found in 19 of 20 tries, with 366 payments each** |
-| The same, padded to 32 bytes | About 290 | **Found in 20 of 20, with 10,300 payments each** |
+| A general compressor with a fixed dictionary | 270, in an earlier trial | **Found in 19 of 20 tries, with 366 payments each** |
+| The same, padded to 32 bytes | Up to 31 more | **Found in 20 of 20, with 10,300 payments each** |
 | The same, padded to one length for all | The longest text's | Not found, and nothing is gained |
-| Codes for the markup alone, padded to 16 bytes | About 340 | Not found. Chosen |
+| Codes for the markup alone, padded to 16 bytes | About 340, by counting | No guess changes the length. Chosen |
 
 Padding was the first guess, and it only raises the price, since the attacker lengthens its own text until a guess tips it over a block's edge. An entropy coder with no back-references is no cure either: it makes the length depend on the letters.
 
@@ -26,7 +26,7 @@ Two runs include values, `CLRG` and a count of 1, which every sealed payment has
 
 A reader stops unpacking at 4,096 bytes, so a sender gains no way to cause work. It gets the very bytes that were sealed, so no program that reads details changes.
 
-A transaction of over 4,096 bytes is still compressed with gzip before it is sealed, as it was, since it would not fit otherwise.
+A transaction of over 4,096 bytes is still compressed with gzip before it is sealed, as it was, since it would not fit otherwise. Its length depends on what it says, as it always has.
 
 ## One key agreement for a second
 
@@ -50,7 +50,7 @@ That is the construction of the AWS Encryption SDK's cached data keys, and of ag
 | Can two readers be shown different texts? | No, by the commitment | No. The seal's commitment is to the series' key, in a domain of its own, so it also fixes which of the two forms a seal has |
 | Can details be moved to another payment? | No | No. The network, sender, reason and operation go into the key and the associated data |
 | Forward secrecy against a reader's stolen key | None | None |
-| Against a theft of the sender's memory | The texts in flight, and all that its bank's key opens if it holds that, as a gateway usually does | Also the seals of the last 1.25 s. A timer erases the key even if no more is sealed |
+| Against a theft of the sender's memory | The texts in flight, and all that its bank's key opens if it holds that, as a gateway usually does | Also the seals of the last 1.25 s. A timer erases the key even if no more is sealed, and a forked child begins its own series |
 
 The last row is the one real cost. A ratchet would close it, but a reader would then hash up to a series' length to open one seal, at the sender's choice. The texts of that second are mostly in the same memory anyway, since their calls have not been answered or their buffers not reused.
 

@@ -25,3 +25,46 @@ A memory that is given up, as when the store fails, must not let the horizon go 
 ## Batches of webhooks
 
 Several posts at once would lose the order. A batch keeps it, and takes whatever is waiting, so a quiet account waits no longer than before. A batch that is made again after a takeover may end elsewhere, so each item has its own id.
+
+## Measurements
+
+These are single runs of four to seven seconds, with both gateways on four cores and all data in memory. The machine's load was three to seven times its cores, and a signature took up to 37 µs in place of 20. Builds had no link-time optimisation. In both columns orders were still signed under the store's lock, which has since gone.
+
+| | 3335fcb7 | With these changes | Target |
+|---|---|---|---|
+| Mean ms added to a pacs.008 and its answer, at 100 a second, on a folder | 146 | 12 | 20 |
+| The same on PostgreSQL 2 ms away | 1,000 | **69** | 20 |
+| The same at 2,000 a second, on a folder | 1,158 | **44** | 20 |
+| pacs.008 a second on that PostgreSQL | 311 of 500 | 3,782 of 4,000, with a p99 of 536 ms | As on a folder |
+| The same on a folder | 2,266 of 4,000 | 3,929 of 4,000, with a p99 of 219 ms | |
+| The payer's and the payee's µs, 50 in a message | 882 and 642 | **401 and 372** | 80 |
+| The same at 100 a second, one in a message | 3,883 and 2,450 | **4,867 and 4,217** | |
+| Bytes on a validator for a pacs.008 and its answer | 2,377 | **1,029** | 600 |
+| Events copied a second, into a folder | 144,000 | 158,000, and 223,000 in an earlier build | Well above 100,000 |
+| The same into that PostgreSQL | Not run | **47,000** | The same |
+| Webhooks a second, 2 ms away | 322 | 64,000 to 101,000 in batches | 20,000 |
+| camt.053, µs for an entry | 158 | 48 | 30 |
+| JSON at 10,000 a second on a folder: p50 in ms, and the gateway's µs | 45 and 212 | **124** and 227 | |
+
+The last row's two runs were 45 minutes apart, and the network's own share rose from 39 to 74 ms between them. They were not repeated alternately, so a loss there is not ruled out.
+
+### What each change gains
+
+A build took a quarter of an hour, so the changes were measured in three steps and not one by one.
+
+| Step | Gain |
+|---|---|
+| Grouped reads, events in memory, no pause before the directory, and series of seals | On PostgreSQL at 100 a second, from 1,000 ms added to 181. At 2,000 a second on a folder, from 1,199 and 872 µs to 880 and 603. The bytes are the seals' gain alone |
+| Fewer allocations, rarer commits, and a table in place of Aho-Corasick for the markup | From 501 and 408 µs to 440 and 361, which is near the noise. The automaton missed the cache, and took 6% of the payer's time against 1.2% |
+| Pushed events, with the nodes' new index | On PostgreSQL, from 181 ms added to 69. At 4,000 a second, from 822 ms to 79 |
+
+### The misses
+
+**Processor time.** The profile is flat. Of the payer's time, storing takes 11%, reading the XML 9%, certificates 8%, the signature 8%, waiting for the receipt 6%, signing groups 4% and copying events 6%. Drafting, sealing and writing the XML take 24%, and the runtime and the kernel most of the rest.
+The signature and the tokens of the XML alone are a third of the target. Reaching it needs bundles of holds, and a reader that builds no tree. At a light load the time rose, probably because each pushed page and each copy of the directory has a certificate to check.
+
+**Bytes.** The packed text is about a third of what is left. The rest is two requests, each with its own key and signature, and 260 bytes of wrapped keys. Those are equal throughout a series, so bundles of holds would remove both. Holds are not bundled.
+
+**Events into PostgreSQL.** The gateway used 5 µs for each, so it was waiting for the one writer, which inserts two rows for an event. One row for a run of events would halve that, and was not built.
+
+**Memory just after a start.** A folder that has taken a million events grows by about 40 MiB in the second after its next start, with no call, probably as fjall flushes its recovered journal. A statement in that second seems to take it. By itself, one over 600,000 later lines takes 3 to 9 MiB.
