@@ -18,6 +18,8 @@ A hold's number is a slot that is used again, so the store's order is not the ol
 
 The rate decays during a stall, so with two seconds of patience a stall of 1.1 s would already refuse calls. Three seconds bear 1.7.
 
+Nothing is refused in a backlog's first second. In a simulated overload of ten times, the calls of that second waited for up to 9.5 s, and all later ones for 3. A shorter grace would refuse a sudden load on a healthy network, whose first receipts take a quarter of a second or more.
+
 ## Pruning
 
 The first plan was to refuse any cursor before the pruned mark. But ISO 20022 works everything out from events. A repeat of a pruned payment would have been told `ACSP` when it had settled, and a payee would have been given a UETR twice.

@@ -23,7 +23,8 @@ use crate::timer::within;
 
 /// The longest that a call is let in to wait.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// A burst gets this long to show the rate at which it is served.
+/// A burst gets this long to show the rate at which it is served, since a healthy network may finish nothing sooner. So the calls of
+/// an overload's first second are let in, and may wait longer than [`PATIENCE`].
 const GRACE: Duration = Duration::from_secs(1);
 /// A call weighs as much as its body has bytes, and no less than this.
 const MIN_WEIGHT: u64 = 4 << 10;
@@ -136,7 +137,8 @@ mod tests {
 
     use super::*;
 
-    /// Offers so many calls each millisecond for a minute. Gives how many were refused, and the longest wait after the first ten seconds.
+    /// Offers so many calls each millisecond for a minute. Gives how many were refused, and the longest wait of a call that
+    /// came after the grace.
     fn run(offered: impl Fn(u32) -> usize, served: impl Fn(u32) -> usize) -> (usize, Duration) {
         let start = Instant::now();
         let (mut backlog, mut queue) = (Backlog::new(start), VecDeque::new());
@@ -148,7 +150,7 @@ mod tests {
             }
             for came in queue.drain(..served(millis).min(queue.len())) {
                 backlog.finish(MIN_WEIGHT, now);
-                longest = if millis > 10_000 { longest.max(now - came) } else { longest };
+                longest = if came >= start + 2 * GRACE { longest.max(now - came) } else { longest };
             }
             assert!(backlog.weight <= MAX_WEIGHT);
         }
