@@ -72,7 +72,7 @@ class VectorsTest {
         var request = new Request(Arrays.copyOf(plain, plain.length + 8));
         assertEquals(
                 new Request(plain).deadline().orElseThrow(), request.deadline().orElseThrow());
-        assertThrows(MalformedException.class, () -> new Request(Arrays.copyOf(plain, plain.length + 24)));
+        assertThrows(MalformedException.class, () -> new Request(Arrays.copyOf(plain, plain.length + 32)));
     }
 
     @Test

@@ -163,7 +163,9 @@ public final class Request implements Embedded {
      */
     public boolean callsOff(Request other, Instant time) {
         boolean isMeant = body().tagEnd().isEmpty()
-                || (tag().isPresent() && tag().equals(other.tag()) && time.isBefore(deadline().orElseThrow()));
+                || (tag().isPresent()
+                        && tag().equals(other.tag())
+                        && time.isBefore(deadline().orElseThrow()));
         return isMeant && isVoid() && !other.isVoid();
     }
 
