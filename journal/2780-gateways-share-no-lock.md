@@ -35,3 +35,18 @@ tags, and an order asks about the keys of those who have left.
 - A 404 beside a busy sibling voids that sibling's requests in flight, which it signs again. Fences are paced so that orders get past.
 - A repeat and a look-up need the network.
 - The log shows the ids of callers.
+
+## Measurements
+
+Each is one run of `bench/gateway --rate 10000 --seconds 8`, built without LTO, on four cores of a machine with a load of over 200. PostgreSQL was 2 ms away.
+
+| | Settled a second | p50, ms | Gateway's µs for one |
+|---|---|---|---|
+| 3335fcb7, a folder | 9,850 | 65 | 233 |
+| 52ac6b9a, a folder | 9,857 | 48 | 204 |
+| 3335fcb7, PostgreSQL | 8,663 | 1,423 | 182 |
+| 52ac6b9a, PostgreSQL | 9,848 | 50 | 185 |
+| The same with four gateways | 9,856 | 51 | 250 in all |
+
+The later build has other changes to events too. **The aim of 40 µs is missed by far.** The kernel takes a quarter, and no function over 5%. Offered 20,000, it settled 13,100 at 129 µs each, with the load's 4,000 connections all waiting on a network that took 267 ms.
+Four gateways were not run to their limit. Their processor time suggests three times one's rate, against an aim of 3.6. The wait beside a frozen sibling is tested, and was not timed.

@@ -39,3 +39,14 @@ This needs a position to mean one history. A disaster recovery keeps that within
 | `SkipsGap`, `TornIndex` | `key_files::a_key_that_has_left_the_ring_is_found_in_the_folder_the_store_or_the_log`, and the index's own tests |
 | `BareExport`, `OldPosition` | `key_files::no_key_pays_again_after_two_exports_until_the_operator_gives_up_just_those_that_are_lost` |
 | `LatePosition` | None for certain. One lock covers both reads, and `gateways_that_share_nothing_pay_each_key_once_alone_and_in_batches` races them |
+
+## Measurements
+
+Each is one run of `bench/gateway --batch 2000 --key-file --seconds 8` at 52ac6b9a, under the conditions of [2780](2780-gateways-share-no-lock.md#measurements), with events.
+
+| Offered a second | Settled | p50, ms | Gateway's µs | Validator's µs | Bytes on its disk |
+|---|---|---|---|---|---|
+| 60,000 | 59,377 | 82 | 31 | 9.9 | 86 |
+| 100,000 | 95,320, with events 8 s late | 363 | 34 | 5.5 | 86 |
+
+**The aim of 10 µs is missed.** The profile is flat: copying, allocation and the store of events lead it. Neither the rate of a rebuild nor 200,000 keys a second was measured, and no test loses a key file together with waived entries.
