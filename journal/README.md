@@ -23,6 +23,8 @@ a transfer's. The files and types that they name may have moved.
 | 064 | [An executor on its own thread](064-an-executor-thread.md) | Continued in [102](102-hashing-on-several-threads.md) |
 | 1110 | [The executor's serial time](1110-the-executors-serial-time.md) | Continued in [1220](1220-the-ledger-near-its-floor.md) |
 | 1220 | [The ledger near its floor](1220-the-ledger-near-its-floor.md) | |
+| 2861 | [The staying leader on many machines](2861-the-staying-leader-on-many-machines.md) | Measured |
+| 2862 | [The executor and the signatures: what is left](2862-the-executor-and-the-signatures.md) | Measured |
 | 102 | [Hashing on several threads, and what stays on the ordering thread](102-hashing-on-several-threads.md) | |
 
 ## Consensus, and spreading blocks
@@ -824,6 +826,9 @@ then dropped is named, with its commit, in its own entry.
 | 090 | da46abc | Terms of a second |
 | 092 | c85a19c | Changed words in sorted vectors |
 | 093 | 1511c5e | A start that read every changed page |
+| 2722 | afa80a53 | Blocks of 6 MiB |
+| 2820 | 5f712f2b | The binding on `submit_all`, which took 30% off the core's thread and did not raise Python's rate |
+| 2862 | 174b1580 | Hashing the log's tree beside the feeds, and sharing proofs among threads |
 | 1220 | b1d705b7 | A radix sort of a block's writes |
 | 102 | e9d8345 | Hashing on the executor's thread alone |
 | 103 | 2fcea91 | Replaying for any missing block |
