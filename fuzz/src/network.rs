@@ -54,6 +54,7 @@ impl Network {
             directory: Default::default(),
             tags: None,
             predecessor: None,
+            term_seconds: None,
             rules,
             governors: vec![key_of(Sender::Governor(GovernorId(0))).public()],
             governor_threshold: 1,

@@ -185,7 +185,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         sync_ms: 0,
         is_short_of_shards: false,
         site: None,
-        rested_at: Default::default(),
+        floor: Default::default(),
         can_vote: true,
         delay_ms: 0,
         clock: Time(0),

@@ -65,6 +65,13 @@ pub enum Command {
         #[command(flatten)]
         signing: SigningArgs,
     },
+    /// Set how long a leader stays while no validator objects. With 0, leaders change several times a second
+    SetTerm {
+        #[arg(value_parser = clap::value_parser!(u32).range(..=i64::from(epochal_protocol::limits::MAX_TERM_SECONDS)))]
+        seconds: u32,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
     /// Set how much a member may add to the state. `epochal status --json` shows its present quota
     SetQuota {
         member: MemberId,
@@ -238,6 +245,7 @@ impl Command {
                 (Motion::SetCeiling { member, ceiling }, signing)
             }
             Self::SetSpareStake { stake, signing } => (Motion::SetSpareStake { stake }, signing),
+            Self::SetTerm { seconds, signing } => (Motion::SetTerm { seconds }, signing),
             Self::SetQuota { member, clients, accounts, windows, holds, signing } => {
                 (Motion::SetQuota { member, quota: Quota { clients, accounts, windows, holds } }, signing)
             }

@@ -247,6 +247,13 @@ fn describe(status: &Status, detail: &Value, endpoint: &str) -> String {
             archives.sound
         ));
     }
+    let mut objections = status.objections.clone();
+    objections.sort_by_key(|objection| std::cmp::Reverse(objection.time));
+    lines.extend(objections.iter().take(OBJECTIONS_SHOWN).map(|objection| {
+        let [who, leader] = [objection.member, objection.leader].map(|member| status.name_of(member));
+        let (when, why, count) = (date(objection.time), objection.grievance, objection.count);
+        format!("objection   {who} to the leader {leader} at {when}, because {why} ({count} in all)")
+    }));
     for key in &status.rivals {
         lines.push(format!(
             "RIVAL       {} follows a history that contradicts this node's",
@@ -284,6 +291,9 @@ fn describe(status: &Status, detail: &Value, endpoint: &str) -> String {
     lines.join("\n")
 }
 
+/// The latest so many members' objections are shown. `--json` has every member's.
+const OBJECTIONS_SHOWN: usize = 3;
+
 fn cosigner(state: CosignerState) -> &'static str {
     match state {
         CosignerState::Ready => "ready",
@@ -301,6 +311,12 @@ fn governance(governance: &Governance) -> Vec<String> {
         format!("next close  from {}", date(governance.next_roll_call)),
         format!("day ends    {}", date(governance.rules.next_cutoff(epochal_client::now()))),
     ];
+    if governance.term_seconds > 0 {
+        lines.push(format!(
+            "term        a leader stays for {} s, unless a validator objects",
+            governance.term_seconds
+        ));
+    }
     lines.extend(governance.next_rules.iter().map(|rules| format!("next rules  {}", output::rules(rules))));
     if !governance.motions.is_empty() {
         let numbers: Vec<_> = governance.motions.iter().map(|open| open.number.0).collect();

@@ -143,6 +143,11 @@ impl Pacemaker {
         }
     }
 
+    /// Takes one failed view off the back-off for good, since the leader has served everyone for about as long as a term.
+    pub fn renew(&mut self) {
+        (self.backoff, self.decayed) = (self.backoff.saturating_sub(WHOLE), 0);
+    }
+
     /// Notes that we have timed out on a leader that may be honest. The view will add to the back-off in
     /// proportion to how long it lasted, because views that are skipped quickly say nothing about the
     /// network's delay.
@@ -167,10 +172,13 @@ impl Pacemaker {
         self.entered + view_timeouts.term
     }
 
-    /// When to time out: once the leader has stalled or has overstayed its term, whichever comes first.
-    pub fn deadline(&self, view_timeouts: Timeouts) -> Time {
+    /// When to time out: once the leader has stalled or has overstayed its turn, whichever comes first. If it has had a block
+    /// certified, that turn lasts at least until it may `stay`.
+    pub fn deadline(&self, view_timeouts: Timeouts, stay: Time) -> Time {
         let waits = if self.stage == Stage::Proposed { FIRST_QC_WAITS } else { 1 };
-        (self.progressed + waits * self.wait(view_timeouts)).min(self.entered + self.turn(view_timeouts))
+        let turn_ends = self.entered + self.turn(view_timeouts);
+        let turn_ends = if self.stage == Stage::Certified { turn_ends.max(stay) } else { turn_ends };
+        (self.progressed + waits * self.wait(view_timeouts)).min(turn_ends)
     }
 
     /// How long a view may last, however well it progresses.

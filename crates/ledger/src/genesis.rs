@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochal_protocol::limits::{MAX_CURRENCIES, MAX_DECIMALS};
+use epochal_protocol::limits::{MAX_CURRENCIES, MAX_DECIMALS, MAX_TERM_SECONDS};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, RECORDS_PER_LEAF, Record};
 use epochal_protocol::{
     Account, AccountId, BlsSignature, Checkpoint, ClientId, Currency, CurrencyStatus, Domain, Epoch, Hash,
-    Item, LedgerHead, List, ListId, MemberId, NetworkId, Position, PublicKey, Slot, Stake, TAGS_FROM_VERSION,
-    Time, VERSION, VotingKey, is_address, is_name,
+    Item, LedgerHead, List, ListId, MemberId, NetworkId, Position, PublicKey, STAYS_FROM_VERSION, Slot,
+    Stake, TAGS_FROM_VERSION, Time, VERSION, VotingKey, is_address, is_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,9 @@ pub struct Genesis {
     /// The network whose export this one is founded from. The [`NetworkId`] shows it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<NetworkId>,
+    /// How long a leader stays while nobody objects, if not for a minute. It takes protocol version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub term_seconds: Option<u32>,
 }
 
 fn first_version() -> u32 {
@@ -324,6 +327,11 @@ impl Genesis {
         }
         demand!((1..=VERSION).contains(&self.version), "this release runs protocol versions 1 to {VERSION}");
         demand!(self.version > 1 || self.directory.is_empty(), "a directory takes `\"version\": 2`");
+        demand!(
+            self.term_seconds
+                .is_none_or(|seconds| self.version >= STAYS_FROM_VERSION && seconds <= MAX_TERM_SECONDS),
+            "term_seconds takes `\"version\": {STAYS_FROM_VERSION}`, and may be at most {MAX_TERM_SECONDS}"
+        );
         let takes_tags = self.version >= TAGS_FROM_VERSION.into();
         demand!(takes_tags || self.tags.is_none(), "tags take `\"version\": {TAGS_FROM_VERSION}`");
         let member_of = |id: ClientId| self.clients.get(id.0 as usize).map(|client| client.member);
@@ -370,6 +378,7 @@ impl Genesis {
         let smallest_stake = self.founders.iter().map(|founder| founder.stake).min().unwrap_or_default();
         let mut registry = Registry::new(self.rules, self.governor_threshold, smallest_stake, self.time);
         (registry.header.version, registry.header.allowed_version) = (self.version, self.version);
+        registry.header.term = self.term_seconds;
         currencies.into_iter().for_each(|status| registry.set_currency(status));
         self.governors.iter().for_each(|key| registry.add_governor(*key));
         for founder in &self.founders {

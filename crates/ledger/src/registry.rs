@@ -10,9 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record};
 use epochal_protocol::{
-    Account, Checkpoint, Currency, CurrencyStatus, DIRECTORY_RECORD, Epoch, Freeze, GOVERNOR_SLOT_RECORDS,
-    Hash, LedgerHead, MEMBER_SLOT_RECORDS, MemberId, Motion, NetworkId, Position, PublicKey, Seat, Sender,
-    Slot, Stake, Time, directory_digest,
+    Account, Checkpoint, Currency, CurrencyStatus, DEFAULT_TERM_SECONDS, DIRECTORY_RECORD, Epoch, Freeze,
+    GOVERNOR_SLOT_RECORDS, Hash, LedgerHead, MEMBER_SLOT_RECORDS, MemberId, Motion, NetworkId, Position,
+    PublicKey, STAYS_FROM_VERSION, Seat, Sender, Slot, Stake, Time, directory_digest,
 };
 
 use crate::hold_shares::HoldCounts;
@@ -106,9 +106,18 @@ pub struct Header {
     pub hold_counts: HoldCounts,
     /// Whether the directory names the [removed](Registry::removed) members yet.
     pub lists_removals: bool,
+    /// A leader's [term](Self::term_seconds), if genesis or the governors have set one.
+    pub term: Option<u32>,
+    /// How often the governors have changed that.
+    pub term_revision: u64,
 }
 
 impl Header {
+    /// How long a leader stays while nobody objects. It is zero in the protocol versions in which none does.
+    pub fn term_seconds(&self) -> u32 {
+        if self.version >= STAYS_FROM_VERSION { self.term.unwrap_or(DEFAULT_TERM_SECONDS) } else { 0 }
+    }
+
     /// Under protocol version 2 or later: the first epoch that was.
     pub fn first_counted_epoch(&self) -> Epoch {
         if self.returns_counted_from == Epoch(0) { self.epoch } else { self.returns_counted_from }
@@ -199,6 +208,8 @@ impl Registry {
             tags: 0,
             hold_counts: HoldCounts::default(),
             lists_removals: false,
+            term: None,
+            term_revision: 0,
             roll_call: Phase::Pending { called: false },
             forfeited: 0,
             heap: Heap::default(),

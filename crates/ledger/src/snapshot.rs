@@ -56,6 +56,11 @@ impl Snapshot {
         (header.version > 1 && last > Epoch(0)).then_some(last)
     }
 
+    /// The term that genesis or the governors have set for a leader, if any.
+    pub fn term_seconds(&self) -> Option<u32> {
+        self.registry.header.term
+    }
+
     /// How much new stake the governors let a close do without.
     pub fn spare_stake(&self) -> epochal_protocol::Stake {
         self.registry.header.spare_stake
@@ -156,6 +161,7 @@ impl Snapshot {
             next_roll_call: roll_call::scheduled_at(&self.registry),
             governors: governors.iter().map(|governor| governor.key).collect(),
             motions: motions::open(&self.registry, self.tip.ledger_head.time),
+            term_seconds: header.term_seconds(),
         }
     }
 

@@ -53,6 +53,9 @@ pub struct Governance {
     pub governors: Vec<PublicKey>,
     /// The motions that have some approvals and need more, oldest first.
     pub motions: Vec<OpenMotion>,
+    /// How long a leader stays while nobody objects. It is zero before protocol version 4.
+    #[serde(default)]
+    pub term_seconds: u32,
 }
 
 /// A motion that has some approvals, and that more could carry.

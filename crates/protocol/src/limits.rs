@@ -5,6 +5,8 @@
 pub const MAX_SEATS: usize = 1280;
 /// The most seats that the ledger grants under version 1 of the protocol.
 pub const MAX_SEATS_IN_VERSION_1: usize = 1024;
+/// The longest term that a leader can be given.
+pub const MAX_TERM_SECONDS: u32 = 3600;
 /// The most transfers in one request.
 pub const MAX_TRANSFERS: usize = 1024;
 /// The largest encoded request.

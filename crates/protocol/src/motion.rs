@@ -156,7 +156,17 @@ pub enum Motion {
         /// At most a tenth of the seated stake.
         stake: Stake,
     },
+    /// Sets how long a leader stays while nobody objects. It chooses the order of requests for that long.
+    SetTerm {
+        /// At most [`MAX_TERM_SECONDS`](crate::limits::MAX_TERM_SECONDS). With zero, leaders change several times a second.
+        seconds: u32,
+    },
 }
+
+/// The first protocol version in which a leader stays until somebody objects.
+pub const STAYS_FROM_VERSION: u32 = 4;
+/// How long it stays, unless genesis or the governors have said otherwise.
+pub const DEFAULT_TERM_SECONDS: u32 = 60;
 
 /// One of the two offline keys of a member. Each can replace the other, after a delay.
 #[derive(
@@ -287,6 +297,9 @@ impl Display for Motion {
             Self::SetOverseer { overseer: None } => f.write_str("having no overseer"),
             Self::SetSpareStake { stake } => {
                 write!(f, "changing seats although up to {stake} of new stake is missing")
+            }
+            Self::SetTerm { seconds } => {
+                write!(f, "a term of {seconds} s for a leader that nobody objects to")
             }
         }
     }

@@ -485,6 +485,7 @@ impl Operation {
             | Fence
             | Approve(Motion::SetBic { .. } | Motion::SetOverseer { .. } | Motion::SetSpareStake { .. }) => 2,
             CosignedAnswer { .. } | NameCosigner { .. } => crate::ENDORSED_FROM_VERSION as u8,
+            Approve(Motion::SetTerm { .. }) => crate::STAYS_FROM_VERSION as u8,
             _ => 1,
         }
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use epochal_protocol::limits::MAX_COSTLY_REQUESTS;
 use epochal_protocol::{
-    CertifiedCheckpoint, CommitProof, Committee, Epoch, LedgerHead, PublicKey, Qc, SecretKey, Time, View,
+    CertifiedCheckpoint, CommitProof, Committee, DEFAULT_TERM_SECONDS, Epoch, LedgerHead, PublicKey, Qc,
+    STAYS_FROM_VERSION, SecretKey, Time, View,
 };
 
 use crate::tuning::FEW_SEATS;
@@ -36,9 +37,18 @@ pub(crate) struct Context {
     pub usual_pace: Duration,
     /// How long an epoch lasts, by the committed ledger's rules.
     pub epoch_length: Duration,
+    /// How long a leader stays while nobody objects. It is zero where every term is short.
+    pub full_term: Duration,
 }
 
 impl Context {
+    /// Takes the term that the ledger sets, if there is a ledger and it sets one. It may be of an earlier protocol version.
+    pub fn set_full_term(&mut self, seconds: Option<u32>) {
+        let stays = self.checkpoint.checkpoint.next_version >= STAYS_FROM_VERSION;
+        let seconds = if stays { seconds.unwrap_or(DEFAULT_TERM_SECONDS) } else { 0 };
+        self.full_term = Duration::from_secs(seconds.into());
+    }
+
     /// The least silence for which a leader is given up: two round trips, with a floor for the delays of a busy machine.
     pub fn least_silence(&self) -> Duration {
         (Duration::from_millis(self.tuning.timeout_ms) / 2).max(2 * self.round_trip)

@@ -167,4 +167,13 @@ pub enum Milestone {
     HistoryComplete,
     /// The cosigner has confirmed the signing record, so the validator may sign.
     CosignerOpened,
+    /// The node has asked a leader to step down.
+    Objected {
+        /// That leader's view.
+        view: View,
+        /// Its member.
+        leader: MemberId,
+        /// Why.
+        grievance: crate::Grievance,
+    },
 }

@@ -25,6 +25,7 @@
 // The boundary: what goes in, and what comes out.
 mod call;
 mod event;
+mod grievance;
 mod job;
 pub mod limits;
 mod message;
@@ -62,6 +63,7 @@ pub use event::*;
 pub use execution::{
     Command, Executor, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Report, Subject,
 };
+pub use grievance::Grievance;
 pub use job::{Job, JobResult, JobStep};
 pub use message::*;
 pub use peers::Activity;

@@ -14,7 +14,7 @@ use epochal_protocol::{
 use crate::limits;
 use crate::site::{Audience, MAX_SITES};
 use crate::streams::TrafficClass;
-use crate::{Shard, SiteName, StateSyncMessage};
+use crate::{Grievance, Shard, SiteName, StateSyncMessage};
 
 /// A message from one node to another. The order of the variants is part of the wire format. The tags 27 to 31
 /// were those of lanes in wire version 8.
@@ -201,6 +201,15 @@ pub enum Message {
         /// The length that was asked for.
         under: Position,
     },
+    /// The sender wants this view's leader to step down. It needs no proof, since it gives the leader no less than a short term.
+    Objection {
+        /// The view's epoch.
+        epoch: Epoch,
+        /// The view.
+        view: View,
+        /// Why.
+        grievance: Grievance,
+    },
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -227,8 +236,9 @@ pub struct PeerStatus {
     pub is_whole: bool,
     /// The site that its configuration names. The first ping on a link thus declares it.
     pub site: Option<SiteName>,
-    /// How far the log was committed when it last rested. Its view may be seconds old, so that vouches for no reader who knows less.
-    pub rested_at: Position,
+    /// How far the log was committed when it last rested, or a short term ago if leaders stay. Its view may be much older, so that
+    /// vouches for no reader who knows less.
+    pub floor: Position,
     /// Whether that site's relays have left it short, so that it wants shards from the others too.
     pub is_short_of_shards: bool,
 }
@@ -340,6 +350,7 @@ impl Message {
             | Self::FetchBlocks { epoch, .. }
             | Self::RollCall { epoch, .. }
             | Self::Relayers { epoch, .. }
+            | Self::Objection { epoch, .. }
             | Self::Backlog { epoch, .. } => *epoch,
             _ => return None,
         })

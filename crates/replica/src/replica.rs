@@ -30,12 +30,12 @@ use crate::epoch::{Laggards, Lagging, Reconfiguration, Standing};
 use crate::execution::{ExecutorHandle, Fatal};
 use crate::limits::fraction;
 use crate::mempool::Requests;
-use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker, Supply};
+use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker, Service, Supply};
 use crate::outbox::Outbox;
 use crate::peers::{
     Budgets, PING_PERIOD, Participation, Peers, Prober, Reach, StandIns, Suspicion, Sweep, Turn,
 };
-use crate::queries::{Balances, EpochGate, GateKeeper, Inquiry, ReadIndex, Reads};
+use crate::queries::{Balances, EpochGate, GateKeeper, Inquiry, ReadIndex, Reads, Trail};
 use crate::streams::TrafficClass;
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
 use crate::trust::{self, TrustKeeper};
@@ -93,6 +93,7 @@ pub struct Replica {
     gate_keeper: GateKeeper,
     epoch_gate: EpochGate,
     inquiry: Inquiry,
+    trail: Trail,
     read_index: ReadIndex,
     reads: Reads,
     balances: Balances,
@@ -137,6 +138,7 @@ impl Replica {
             round_trip: Duration::ZERO,
             usual_pace: Duration::ZERO,
             epoch_length: Duration::MAX,
+            full_term: Duration::ZERO,
         };
 
         let logged = state.as_ref().map(|state| state.ledger.tip().ledger_head.position).unwrap_or_default();
@@ -158,6 +160,7 @@ impl Replica {
             gate_keeper: GateKeeper::default(),
             epoch_gate: EpochGate::default(),
             inquiry: Inquiry::default(),
+            trail: Trail::default(),
             read_index: ReadIndex::default(),
             reads: Reads::default(),
             balances: Balances::default(),
@@ -294,6 +297,7 @@ impl Replica {
         self.start_up();
         self.report_lag();
         // Consensus, which others are waiting for.
+        self.object();
         self.rest();
         self.check_view_timeout();
         self.lead();
@@ -421,6 +425,7 @@ impl Replica {
             match outcome {
                 Outcome::TermBegan => self.requests.begin_term(self.epoch.answers(), self.cx.now),
                 Outcome::TermEnded => self.requests.end_term(),
+                Outcome::Renewed => self.requests.renew_term(),
                 Outcome::Published { bytes } => self.budgets.on_published(self.cx.now, bytes),
                 Outcome::Proposed { bytes } => self.budgets.on_proposed(self.cx.now, bytes),
                 // The QCs that a node meets while it starts up may be of any age.
@@ -432,6 +437,25 @@ impl Replica {
             }
         }
         result
+    }
+
+    fn object(&mut self) {
+        if self.cx.full_term.is_zero() || self.epoch.is_closing() {
+            return;
+        }
+        // What misses the close waits for the next epoch, whatever the leader does.
+        let (executor, is_open) = (self.catch_up.executor(), !self.is_closed());
+        let service = Service {
+            is_ready: self.is_ready(),
+            has_ledger: executor.is_some(),
+            is_executing: executor.is_some_and(ExecutorHandle::is_at_work),
+            lag: self.catch_up.lag(self.cx.now),
+            with_leader: self.requests.with_leader().filter(|_| is_open),
+            first_listed: self.requests.first_listed().filter(|_| is_open),
+            has_own_overdue: is_open && !self.epoch.overdue(&self.cx).is_empty(),
+        };
+        let member = self.epoch.member();
+        self.order(|ordering, env| ordering.object(env, service, member));
     }
 
     fn rest(&mut self) {
@@ -639,6 +663,8 @@ impl Replica {
 
     fn read_governance(&mut self) {
         self.catch_up.on_governance(&mut self.out);
+        self.cx
+            .set_full_term(self.catch_up.executor().and_then(|executor| executor.committed().term_seconds()));
         if let Some(executor) = self.catch_up.executor() {
             self.cx.epoch_length = executor.committed().epoch_length();
             self.laggards.on_governance(executor.committed());

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::peers::Participation;
-use crate::{Activity, StateSyncProgress};
+use crate::{Activity, Grievance, StateSyncProgress};
 
 /// A snapshot of one node, which `epochal status`, the console and the metrics show.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,9 +62,15 @@ pub struct Status {
     pub rivals: Vec<PublicKey>,
     /// The round-trip time within which this node reaches a quorum, in microseconds.
     pub round_trip_us: u64,
-    /// The length of the present leader's term, in microseconds. It grows with the rounds, and while leaders have backlogs.
+    /// The length of the present leader's short term, in microseconds. It grows with the rounds, and while leaders have backlogs.
     #[serde(default)]
     pub term_us: u64,
+    /// The latest objection that this node has heard from each member since it started.
+    #[serde(default)]
+    pub objections: Vec<ObjectionStatus>,
+    /// The percentage of the time for which a leader must keep this node busy while its requests queue, or be objected to.
+    #[serde(default)]
+    pub demanded_percent: u8,
     /// The roll call, while one is open.
     pub roll_call: Option<RollCall>,
     /// Every member that the committed ledger knows.
@@ -93,6 +99,21 @@ pub struct Status {
     /// For how many microseconds each limit has held requests back since the node started.
     #[serde(default)]
     pub limited_us: BTreeMap<String, u64>,
+}
+
+/// A member's latest request that a leader step down.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ObjectionStatus {
+    /// The member whose node objected.
+    pub member: MemberId,
+    /// The leader that it objected to.
+    pub leader: MemberId,
+    /// The reason that it gave.
+    pub grievance: Grievance,
+    /// When this node heard it.
+    pub time: Time,
+    /// How many leaders it has been heard to object to.
+    pub count: u64,
 }
 
 /// How safe the history is, as far as this node can tell.

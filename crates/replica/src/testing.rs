@@ -95,6 +95,7 @@ impl Fixture {
             round_trip: Duration::ZERO,
             usual_pace: Duration::ZERO,
             epoch_length: Duration::MAX,
+            full_term: Duration::ZERO,
         };
         let mut peers = Peers::new(Vec::new());
         peers.choose(&cx, ledger.committed().contacts(), &mut out);
@@ -156,7 +157,7 @@ impl Fixture {
     pub fn peer_status(&self) -> PeerStatus {
         let (epoch, checkpoint) = (self.cx.epoch(), self.cx.committee.checkpoint());
         PeerStatus {
-            rested_at: Default::default(),
+            floor: Default::default(),
             epoch,
             checkpoint,
             view: self.safety.view(),
@@ -329,6 +330,7 @@ pub(crate) fn genesis(stakes: &[u64]) -> Genesis {
         },
         tags: None,
         predecessor: None,
+        term_seconds: None,
         rules: Rules::default(),
         governors: vec![operator_key(127).public()],
         governor_threshold: 1,

@@ -18,7 +18,7 @@ const VAST_PACE_US: u64 = 80_000;
 pub struct Tuning {
     /// How long validators wait for a new QC before they time out. It grows with distance and with QC latency.
     pub timeout_ms: u64,
-    /// A leader's term: how long it proposes before it steps down. It grows to five QC latencies, if that is longer.
+    /// A leader's short term: how long it proposes if it is objected to, or if leaders rotate. It grows to five QC latencies, if that is longer.
     pub term_ms: u64,
     /// The time between empty blocks on an idle network.
     pub heartbeat_ms: u64,

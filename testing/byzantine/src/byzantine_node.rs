@@ -13,6 +13,7 @@ use epochal_replica::{
 };
 
 use crate::long_chain::LongChain;
+use crate::staying::Staying;
 use crate::stuff::Stuffing;
 use crate::whisper::Signers;
 use crate::{Crowder, Lie, RetiredKeys};
@@ -51,6 +52,7 @@ pub struct ByzantineNode {
     pub(crate) sites: BTreeMap<PublicKey, SiteName>,
     /// The replica's configured grace period, which `whisper` overrides while it lasts.
     grace_ms: u64,
+    pub(crate) staying: Staying,
     stuffing: Stuffing,
     crowder: Crowder,
     next_crowding: Time,
@@ -88,6 +90,7 @@ impl ByzantineNode {
             first_site: None,
             sites: BTreeMap::new(),
             grace_ms: tuning.grace_ms,
+            staying: Staying::default(),
             stuffing: Stuffing::default(),
             crowder: Crowder::default(),
             next_crowding: Time(0),
@@ -175,7 +178,9 @@ impl ByzantineNode {
             }
             _ => {}
         }
-        replica.handle(now, event);
+        if let Some(event) = self.hold_on_to_term(replica, event) {
+            replica.handle(now, event);
+        }
     }
 
     /// Advances the replica, and returns its actions as the behaviours have rewritten them.
@@ -187,6 +192,7 @@ impl ByzantineNode {
         if self.tells(Lie::Whisper) != (replica.tuning_mut().grace_ms == NEVER_MS) {
             replica.tuning_mut().grace_ms = if self.tells(Lie::Whisper) { NEVER_MS } else { self.grace_ms };
         }
+        self.attack_term(replica);
         let (truths, mut actions) = (replica.advance(now), Vec::new());
         for mut action in truths {
             match &mut action {
@@ -205,6 +211,7 @@ impl ByzantineNode {
                 other => actions.push(other),
             }
         }
+        self.object(replica);
         if let Some(period) = self.outburst_period().filter(|_| now >= self.next_outburst) {
             self.next_outburst = now + period;
             self.flood();
@@ -226,6 +233,7 @@ impl ByzantineNode {
         let own = [
             self.outbox.front().map(|(due, _)| *due),
             self.outburst_period().map(|_| self.next_outburst),
+            self.staying.deadline(),
             self.tells(Lie::Crowd).then_some(self.next_crowding),
         ];
         own.into_iter().flatten().fold(replica.deadline(), Time::min)

@@ -14,6 +14,7 @@ mod long_chain;
 mod retired_keys;
 mod server;
 mod site;
+mod staying;
 mod stuff;
 mod voter;
 mod whisper;

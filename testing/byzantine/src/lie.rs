@@ -63,18 +63,26 @@ pub enum Lie {
     InventSite,
     /// Tells each peer that it is at that peer's site, and votes there, so that the sums of different sites overlap.
     EverySite,
+    /// Objects to every other leader at once, and ignores objections to itself.
+    Object,
+    /// The same, but it tells everyone except the leader.
+    HideObjection,
+    /// Dates each of its blocks just after its parent, so that block time stands still, and ignores objections.
+    Backdate,
+    /// Places requests at once, sits on the votes, asks for no confirmations, and ignores objections.
+    SlowCommit,
 }
 
 impl Lie {
     /// Every behaviour.
     #[rustfmt::skip]
-    pub const ALL: [Self; 30] = {
+    pub const ALL: [Self; 34] = {
         use Lie::*;
         [
             Equivocate, Withhold, Censor, ForgeReads, CorruptChunks, StaleKeys, Slow, BadStripes, BadRequests,
             WrongStatements, WrongTimes, SilentRelay, SpoilVotes, RogueKeys, AnswerAndVanish, Flood, DropRequests,
             EarlyBlocks, LateQc, FalseConfirmations, HideCommits, FalseAge, LongChain, Amplify, Whisper,
-            Stuff, Crowd, PackSite, InventSite, EverySite,
+            Stuff, Crowd, PackSite, InventSite, EverySite, Object, HideObjection, Backdate, SlowCommit,
         ]
     };
 }

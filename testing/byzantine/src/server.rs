@@ -77,7 +77,7 @@ impl ByzantineNode {
             sync_ms: 0,
             is_short_of_shards: false,
             site: None,
-            rested_at: Default::default(),
+            floor: Default::default(),
         };
         self.announce(Message::Checkpoints(rival));
         self.announce(Message::Pong(None, theirs));

@@ -156,7 +156,7 @@ impl ByzantineNode {
                     sync_ms: 0,
                     is_short_of_shards: false,
                     site: None,
-                    rested_at: Default::default(),
+                    floor: Default::default(),
                     can_vote: true,
                     delay_ms: 0,
                     clock: Time(0),

@@ -116,6 +116,9 @@ pub struct Scenario {
     /// The protocol version with which the network begins
     #[arg(long, default_value_t = epochal_protocol::VERSION)]
     pub protocol_version: u32,
+    /// How long a leader stays while nobody objects, in seconds. With 0, leaders rotate [default: 60]
+    #[arg(long, value_name = "SECONDS")]
+    pub term: Option<u32>,
 }
 
 impl Scenario {

@@ -379,6 +379,7 @@ impl Plan {
             directory: self.directory(),
             tags: None,
             predecessor: None,
+            term_seconds: self.scenario.term,
             rules,
             governors: (0..GOVERNORS).map(|governor| self.key(Holder::Governor(governor)).public()).collect(),
             governor_threshold: GOVERNOR_THRESHOLD,

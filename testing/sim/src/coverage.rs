@@ -48,6 +48,11 @@ impl Coverage {
         self.0.get(what).copied().unwrap_or(0)
     }
 
+    /// The counts of the things whose names begin so.
+    pub fn starting_with(&self, prefix: &str) -> impl Iterator<Item = (&String, &u64)> {
+        self.0.iter().filter(move |(what, _)| what.starts_with(prefix))
+    }
+
     /// Adds another run's counts to these.
     pub fn add(&mut self, other: Self) {
         for (what, count) in other.0 {

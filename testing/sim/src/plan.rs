@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use epochal_protocol::DEFAULT_TERM_SECONDS;
 use epochal_replica::{Confirm, StateSyncTuning, Tuning};
 use epochal_storage::Options;
 
@@ -10,6 +11,11 @@ use crate::{Hardware, LinkFaults, Population, Rng, ms};
 /// How many scripted clients make transfers. They are clients 0 and up, and account `a` belongs to client `a % PAYERS`.
 pub const PAYERS: u64 = 3;
 pub const OPENING_BALANCE: u64 = 1_000;
+
+/// The term of a script that names none. Many scripts wait for a given seat to lead, so leaders rotate unless `EPOCHAL_STAY` is set.
+fn scripted_term() -> u32 {
+    if std::env::var_os("EPOCHAL_STAY").is_some() { DEFAULT_TERM_SECONDS } else { 0 }
+}
 
 /// All that is fixed before a run begins.
 #[derive(Clone, Debug)]
@@ -36,6 +42,8 @@ pub struct Plan {
     pub recovery_seconds: u64,
     /// The least time between closes that validators ask for because they have lost their keys.
     pub rekey_seconds: u64,
+    /// How long a leader stays while nobody objects. With zero, leaders rotate.
+    pub term_seconds: u32,
     /// Every replica's timers and limits.
     pub tuning: Tuning,
     /// Every store's settings.
@@ -77,6 +85,7 @@ impl Plan {
             day_seconds: 86_400,
             recovery_seconds: 86_400,
             rekey_seconds: 86_400,
+            term_seconds: scripted_term(),
             tuning: Tuning {
                 timeout_ms: 150,
                 term_ms: 200,
@@ -117,6 +126,7 @@ impl Plan {
             day_seconds: 86_400,
             recovery_seconds: 86_400,
             rekey_seconds: 86_400,
+            term_seconds: Rng::new(seed, "term").one_of([0, 1, DEFAULT_TERM_SECONDS, DEFAULT_TERM_SECONDS]),
             tuning: Tuning {
                 timeout_ms,
                 term_ms: rng.one_of([30, 100, 400]),

@@ -40,6 +40,7 @@ pub fn genesis(accounts: u64) -> Genesis {
         directory: Default::default(),
         tags: None,
         predecessor: None,
+        term_seconds: None,
         rules,
         governors: vec![key(CLIENTS + 2)],
         governor_threshold: 1,

@@ -179,6 +179,7 @@ impl AssembleArgs {
             accounts,
             tags: None,
             predecessor: None,
+            term_seconds: None,
         };
         genesis.directory.members = listings;
         if let Some(export) = &self.export {

@@ -155,6 +155,7 @@ impl Folder {
             directory: GenesisDirectory { overseer: None, members: listings },
             tags: None,
             predecessor,
+            term_seconds: None,
             rules,
             governors: (0..governors).map(|nth| new_key(&self.governor_key(nth))).collect::<Result<_>>()?,
             governor_threshold: (governors / 2 + 1).into(),

@@ -40,7 +40,7 @@ fn timeouts_of_past_and_far_views_are_not_kept() {
 fn no_trickle_of_progress_keeps_a_leader_in_office() {
     let mut pacemaker = Pacemaker::new(View(1), Time(0));
     let ousted = (0..100).all(|_| {
-        let just_in_time = Time(pacemaker.deadline(TIMEOUTS).0 - 1);
+        let just_in_time = Time(pacemaker.deadline(TIMEOUTS, Time(0)).0 - 1);
         pacemaker.progress(just_in_time);
         just_in_time < Time(0) + 2 * TIMEOUTS.term
     });
@@ -51,12 +51,12 @@ fn no_trickle_of_progress_keeps_a_leader_in_office() {
 fn only_the_first_qc_of_a_leader_that_has_proposed_may_take_three_waits() {
     let view_timeouts = Timeouts { stall: TIMEOUTS.term / 4, ..TIMEOUTS };
     let mut pacemaker = Pacemaker::new(View(1), Time(0));
-    assert_eq!(pacemaker.deadline(view_timeouts), Time(0) + view_timeouts.stall);
+    assert_eq!(pacemaker.deadline(view_timeouts, Time(0)), Time(0) + view_timeouts.stall);
     pacemaker.proposed();
-    assert_eq!(pacemaker.deadline(view_timeouts), Time(0) + 3 * view_timeouts.stall);
+    assert_eq!(pacemaker.deadline(view_timeouts, Time(0)), Time(0) + 3 * view_timeouts.stall);
     pacemaker.progress(Time(0));
     pacemaker.proposed();
-    assert_eq!(pacemaker.deadline(view_timeouts), Time(0) + view_timeouts.stall);
+    assert_eq!(pacemaker.deadline(view_timeouts, Time(0)), Time(0) + view_timeouts.stall);
 }
 
 #[test]
@@ -64,9 +64,9 @@ fn even_the_longest_turn_grows_while_views_keep_failing() {
     let (mut pacemaker, view_timeouts) =
         (Pacemaker::new(View(1), Time(0)), Timeouts { stall: LONG * 2, ..TIMEOUTS });
     let turn = view_timeouts.term + view_timeouts.grace;
-    assert_eq!(pacemaker.deadline(view_timeouts), Time(0) + turn);
+    assert_eq!(pacemaker.deadline(view_timeouts, Time(0)), Time(0) + turn);
     fail(&mut pacemaker, view_timeouts, 4, view_timeouts.stall);
-    assert!(pacemaker.deadline(view_timeouts) > pacemaker.entered() + turn);
+    assert!(pacemaker.deadline(view_timeouts, Time(0)) > pacemaker.entered() + turn);
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn no_number_of_failed_views_lengthens_a_term_or_takes_a_turn_past_the_ceiling()
     pacemaker.progress(pacemaker.entered() + view_timeouts.stall);
     assert_eq!(pacemaker.wait(view_timeouts), view_timeouts.ceiling);
     assert_eq!(pacemaker.term_ends(view_timeouts), pacemaker.entered() + view_timeouts.term);
-    assert_eq!(pacemaker.deadline(view_timeouts), pacemaker.entered() + view_timeouts.ceiling);
+    assert_eq!(pacemaker.deadline(view_timeouts, Time(0)), pacemaker.entered() + view_timeouts.ceiling);
 }
 
 /// Gives up on so many views, each of which lasts so long.
@@ -125,7 +125,7 @@ fn the_commits_of_a_view_that_then_fails_undo_no_back_off() {
 fn a_view_that_is_slow_to_leave_backs_off_at_once_but_an_outage_no_further() {
     for leaving in [3 * TIMEOUTS.stall, Duration::from_secs(3600)] {
         let mut pacemaker = Pacemaker::new(View(1), Time(0));
-        let gave_up = pacemaker.deadline(TIMEOUTS);
+        let gave_up = pacemaker.deadline(TIMEOUTS, Time(0));
         pacemaker.give_up(TIMEOUTS, gave_up);
         pacemaker.enter(View(2), gave_up + leaving);
         assert_eq!(pacemaker.wait(TIMEOUTS), TIMEOUTS.stall * 3 / 2);
@@ -135,7 +135,10 @@ fn a_view_that_is_slow_to_leave_backs_off_at_once_but_an_outage_no_further() {
 #[test]
 fn a_validator_that_is_slow_itself_waits_as_long_for_the_leader() {
     let view_timeouts = Timeouts { least: 2 * LONG, ..TIMEOUTS };
-    assert_eq!(Pacemaker::new(View(1), Time(0)).deadline(view_timeouts), Time(0) + view_timeouts.least);
+    assert_eq!(
+        Pacemaker::new(View(1), Time(0)).deadline(view_timeouts, Time(0)),
+        Time(0) + view_timeouts.least
+    );
 }
 
 #[test]

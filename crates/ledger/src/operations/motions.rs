@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochal_protocol::limits::MAX_CURRENCIES;
+use epochal_protocol::limits::{MAX_CURRENCIES, MAX_TERM_SECONDS};
 use epochal_protocol::{
     CurrencyStatus, Domain, GovernorId, Hash, Motion, Outcome, Position, Refusal, Stake, Time,
 };
@@ -142,6 +142,7 @@ fn first_digest(registry: &Registry, motion: &Motion) -> Hash {
             Some(registry.profiles.get(*member).map_or(0, |it| it.listing().former_bics.len() as u64))
         }
         Motion::SetSpareStake { .. } => Some(registry.header.spare_revision),
+        Motion::SetTerm { .. } => Some(registry.header.term_revision),
         Motion::SetOverseer { .. } => Some(registry.profiles.oversight().revision),
         Motion::UpholdKeyChange { member, replaces, .. } => registry
             .member(*member)
@@ -189,6 +190,10 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
         Motion::SetSpareStake { stake } => {
             require(10 * u128::from(stake.0) <= registry.stake_of(|_| true), Refusal::OutOfBounds)?;
             require(*stake != registry.header.spare_stake, Refusal::AlreadyApproved)
+        }
+        Motion::SetTerm { seconds } => {
+            require(*seconds <= MAX_TERM_SECONDS, Refusal::OutOfBounds)?;
+            require(*seconds != registry.header.term_seconds(), Refusal::AlreadyApproved)
         }
         Motion::AllowVersion { version } => {
             require(*version >= registry.header.version, Refusal::VersionTooOld)?;
@@ -303,6 +308,10 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion, position:
             registry.header.spare_stake = stake;
             registry.header.least_spare = stake.min(registry.header.least_spare);
             registry.header.spare_revision += 1;
+        }
+        Motion::SetTerm { seconds } => {
+            registry.header.term = Some(seconds);
+            registry.header.term_revision += 1;
         }
         Motion::AllowVersion { version } => {
             registry.header.allowed_version = version;

@@ -177,6 +177,7 @@ pub fn genesis(stakes: &[u64]) -> Genesis {
         directory: Default::default(),
         tags: None,
         predecessor: None,
+        term_seconds: None,
         rules: Rules {
             epoch_seconds,
             trusting_seconds,

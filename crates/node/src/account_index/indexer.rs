@@ -243,6 +243,7 @@ mod tests {
             directory: Default::default(),
             tags: None,
             predecessor: None,
+            term_seconds: None,
             rules: Rules::default(),
             governors: vec![key(3)],
             governor_threshold: 1,

@@ -205,6 +205,9 @@ fn log(milestone: Milestone) {
         Milestone::TimedOut { view, leader, declined: false } => {
             info!(view = view.0, leader = leader.0, "timed out")
         }
+        Milestone::Objected { view, leader, grievance } => {
+            info!(view = view.0, leader = leader.0, "objected to the leader, because {grievance}")
+        }
         Milestone::ReplayBegan => info!("far behind; replaying the log"),
         Milestone::ReplayEnded => info!("finished replaying"),
         Milestone::RollCallOpened => info!("the roll call is open"),

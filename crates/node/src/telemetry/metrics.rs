@@ -203,6 +203,7 @@ fn milestone_name(milestone: Milestone) -> &'static str {
         Milestone::EnteredView(_) => "entered_view",
         Milestone::TimedOut { declined: false, .. } => "timed_out",
         Milestone::TimedOut { declined: true, .. } => "turn_declined",
+        Milestone::Objected { .. } => "objected",
         Milestone::Committed(_) => "committed",
         Milestone::RolledBack => "rolled_back",
         Milestone::FetchedBlock => "fetched_block",

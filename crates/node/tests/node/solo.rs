@@ -89,6 +89,7 @@ impl Solo {
             directory: Default::default(),
             tags: None,
             predecessor: None,
+            term_seconds: None,
             rules,
             governors: vec![key(3).public()],
             governor_threshold: 1,

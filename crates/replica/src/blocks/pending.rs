@@ -346,6 +346,20 @@ impl PendingBlocks {
         own.any(|pending| matches!(pending.body, Body::Invalid | Body::Undecodable))
     }
 
+    /// Whether a worker is checking any block.
+    pub fn is_checking(&self) -> bool {
+        self.blocks.values().any(|pending| matches!(pending.body, Body::Checking))
+    }
+
+    /// How many blocks above this height have some of their shards here, and not yet enough.
+    pub fn gathering_above(&self, height: Height) -> u32 {
+        let has_begun =
+            |pending: &Pending| matches!(&pending.body, Body::Gathering(held) if !held.is_empty());
+        let above = self.blocks.iter().filter(|(at, _)| at.height > height);
+        above.filter(|(_, pending)| has_begun(pending) && pending.lacks_body()).count() as u32
+    }
+
+    /// The headers, lowest first.
     pub fn headers(&self) -> impl Iterator<Item = &Header> {
         self.blocks.values().map(Pending::header)
     }

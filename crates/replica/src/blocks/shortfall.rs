@@ -31,9 +31,11 @@ impl Shortfall {
         self.completed = self.completed.saturating_add((held == needed).into());
     }
 
-    /// Returns whether this node has just become short, which its peers must hear.
-    pub fn end_view(&mut self, now: Time) -> bool {
-        let (begun, completed) = (std::mem::take(&mut self.begun), std::mem::take(&mut self.completed));
+    /// Returns whether this node has just become short, which its peers must hear. If the view is only renewed, the payloads that
+    /// are still `on_their_way` count towards the next.
+    pub fn end_view(&mut self, now: Time, on_their_way: u32) -> bool {
+        let begun = std::mem::replace(&mut self.begun, on_their_way).saturating_sub(on_their_way);
+        let completed = std::mem::take(&mut self.completed);
         if begun == 0 || self.is_short(now) {
             return false;
         }
@@ -61,7 +63,7 @@ mod tests {
         for view in views.chars() {
             let held: &[usize] = if view == 's' { &[1, 1] } else { &[1, 2, 1] };
             held.iter().for_each(|&held| shortfall.on_shard(held, 2));
-            shortfall.end_view(now);
+            shortfall.end_view(now, 0);
         }
         shortfall.is_short(now)
     }

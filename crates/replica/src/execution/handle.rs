@@ -329,6 +329,11 @@ impl ExecutorHandle {
         self.is_cache_congested || self.running.len() >= limits::RUNNING_BLOCKS
     }
 
+    /// Whether it has blocks or entries to execute, or waits for its disk.
+    pub fn is_at_work(&self) -> bool {
+        !self.running.is_empty() || self.replaying > 0 || self.is_congested()
+    }
+
     /// Whether a block waits behind the one that is being executed.
     pub fn limit(&self) -> Option<Limit> {
         (self.running.len() > 1).then_some(Limit::Executor)

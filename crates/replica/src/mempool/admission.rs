@@ -12,7 +12,7 @@ use epochal_flow::Queue;
 use epochal_protocol::{Entry, Payload, Position, Request, RequestId, Time, Verified};
 
 use super::pool::{OVERDUE, Pool, units};
-use super::window::Window;
+use super::window::{Placed, Window};
 use crate::bottleneck::Limit;
 use crate::call::ByConnection;
 use crate::job::{Checker, Work};
@@ -134,9 +134,15 @@ impl Mempool {
     }
 
     /// These entries are in a block that has been executed.
-    pub fn on_executed(&mut self, now: Time, entries: &[Entry], qc_latency: Duration) {
+    pub fn on_executed(&mut self, now: Time, entries: &[Entry], qc_latency: Duration) -> Placed {
         let block = self.pool.on_executed(entries);
         self.window.on_block(now, block, self.unplaced(), qc_latency);
+        block
+    }
+
+    /// When the oldest request that is in no block first went to a leader.
+    pub fn with_leader(&self) -> Option<Time> {
+        self.pool.with_leader()
     }
 
     /// The block that held these entries was abandoned.

@@ -16,3 +16,4 @@ mod window;
 pub(crate) use forwarder::Leader;
 pub(crate) use proposal_queue::{BatchCheck, CheckedBatch};
 pub(crate) use requests::{Refusal, Requests, Route};
+pub(crate) use window::Placed;

@@ -22,7 +22,7 @@ use crate::peers::FlowKey;
 use crate::{Message, limits};
 
 /// The least time between two lists from one node.
-const SEND_PERIOD: Duration = Duration::from_secs(1);
+pub(crate) const SEND_PERIOD: Duration = Duration::from_secs(1);
 /// The same in a vast committee. In an overload every node has a list, and those must not keep the overload going.
 const VAST_SEND_PERIOD: Duration = Duration::from_secs(32);
 /// Long lists are sent less often, so that they add little to an overload of links.

@@ -14,6 +14,7 @@ use super::admission::{Mempool, Unchecked};
 use super::forwarder::{Forwarder, Leader};
 use super::overdue::{OverdueRequests, OverdueSender};
 use super::proposal_queue::{CheckedBatch, ProposalQueue};
+use super::window::Placed;
 use crate::bottleneck::Limit;
 use crate::context::Context;
 use crate::execution::{ExecutorHandle, ReceiptBatch};
@@ -291,6 +292,12 @@ impl Requests {
         answers.for_each(|answer| self.proposal_queue.push_answer(answer.clone(), now));
     }
 
+    /// The leader stays. What it has passed over, as the ledger would have skipped it then, gets another chance.
+    pub fn renew_term(&mut self) {
+        self.overdue.begin_term();
+        self.proposal_queue.age_names();
+    }
+
     /// Those who forwarded what is queued still hold it, and will send it to the next leader.
     pub fn end_term(&mut self) {
         self.proposal_queue.clear();
@@ -309,8 +316,8 @@ impl Requests {
     // ---- Execution and commit: out of the mempool ----
 
     /// A block has been executed, about `latency` after it was proposed.
-    pub fn on_executed(&mut self, now: Time, execution: &Execution, latency: Duration) {
-        self.mempool.on_executed(now, &execution.entries, latency);
+    pub fn on_executed(&mut self, now: Time, execution: &Execution, latency: Duration) -> Placed {
+        self.mempool.on_executed(now, &execution.entries, latency)
     }
 
     pub fn on_rolled_back(&mut self, undone: &[Execution]) {
@@ -343,6 +350,16 @@ impl Requests {
     /// The clients' requests that have been verified and are held.
     pub fn held(&self) -> usize {
         self.mempool.len()
+    }
+
+    /// When the oldest request that is in no block first went to a leader.
+    pub fn with_leader(&self) -> Option<Time> {
+        self.mempool.with_leader()
+    }
+
+    /// The client's request that has been on our overdue list for longest.
+    pub fn first_listed(&self) -> Option<RequestId> {
+        self.mempool.listed().first().map(Request::id)
     }
 
     /// Whether any client's request is held or being checked.

@@ -41,7 +41,7 @@ pub(super) struct Window {
 
 /// What one or more blocks held.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Placed {
+pub(crate) struct Placed {
     /// Of the requests that this node holds.
     pub own: usize,
     pub total: usize,

@@ -81,7 +81,7 @@ impl Collector {
     pub fn on_counted(&mut self, cx: &Context, safety: &Safety, peers: &Peers, voted: &VoteData) {
         if routes::sums_votes(cx, peers)
             && is_open(safety, voted.rank(), voted.is_confirmation())
-            && routes::collects(cx, peers, &cx.me, voted.view)
+            && routes::collects(cx, peers, &cx.me, voted.rank())
         {
             self.sums.on_vote(voted, cx.now);
         }
@@ -114,7 +114,7 @@ impl Collector {
         let is_at_site = |seat| sites.seats_in(site).binary_search(&seat).is_ok();
         let counts = routes::sums_votes(cx, peers)
             && is_open(safety, voted.rank(), voted.is_confirmation())
-            && routes::collects(cx, peers, &from, voted.view)
+            && routes::collects(cx, peers, &from, voted.rank())
             && (sites.is_weighty(site) || sum.1.signers().all(is_at_site));
         let seat = cx.committee.seat_of(&from)?;
         if counts { self.sums.count(cx, peers, seat, sum, forgers) } else { None }

@@ -23,8 +23,11 @@ use crate::trust::HEARING;
 
 /// The time between commits in a lull. After a gap of a [hearing](crate::trust), every node would ping every other.
 pub(crate) const REST: Duration = fraction(HEARING, 2, 3);
-/// No rest follows a commit this late in a view. So leaders still take turns, and none holds the ledger's time back for long.
+/// No rest follows a commit this late in a view, unless its leader stays. So leaders still take turns, and none holds the ledger's time back for long.
 const LONGEST_LULL: Duration = Duration::from_secs(7);
+/// Under a leader that stays, a node may rest again once nothing has stirred it for this long. The leader waits for twice as long,
+/// since a node that is awake would time out a leader that rests.
+const STIRRED: Duration = Duration::from_millis(500);
 /// An honest leader answers a request with a block within this long.
 const PATIENCE: Duration = Duration::from_millis(50);
 
@@ -38,6 +41,9 @@ pub(crate) struct Lull {
     rested_at: Position,
     /// A peer has woken this node since the last step, which may bring the view that it meant.
     is_woken: bool,
+    /// Whether the leader stays, and when this node last came to be awake.
+    is_staying: bool,
+    stirred_at: Time,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -50,7 +56,7 @@ enum State {
     Waiting(Time),
     /// A peer has woken it, and no block has come since. It tells the leader at this time, unless it has.
     Woken(Option<Time>),
-    /// Nobody rests again in this view.
+    /// Nobody rests again in this view, or for a while if the leader stays.
     Awake,
 }
 
@@ -84,10 +90,14 @@ impl Lull {
     /// Takes a header that the present view's leader has signed.
     pub fn on_header(&mut self, header: &Header, now: Time) {
         if header.payload_len > 0 {
-            (self.state, self.payload_seen) = (State::Awake, now);
+            (self.state, self.payload_seen, self.stirred_at) = (State::Awake, now, now);
         } else if self.state == State::Woken(None) {
-            self.state = State::Awake;
+            (self.state, self.stirred_at) = (State::Awake, now);
         }
+    }
+
+    pub fn set_staying(&mut self, is_staying: bool) {
+        self.is_staying = is_staying;
     }
 
     pub fn on_woken(&mut self) {
@@ -105,6 +115,14 @@ impl Lull {
         out: &mut Outbox,
     ) {
         let (view, is_woken) = (safety.view(), std::mem::take(&mut self.is_woken));
+        if self.state == State::Awake && self.is_staying && cx.is_large() {
+            if is_woken && cx.leads(view) {
+                self.stirred_at = cx.now;
+            }
+            if out.poll(self.stirred_at + if cx.leads(view) { 2 * STIRRED } else { STIRRED }) {
+                self.state = State::Idle;
+            }
+        }
         self.state = match self.state {
             _ if !cx.is_large() => State::Awake,
             State::Woken(Some(due)) if out.poll(due) => {
@@ -120,6 +138,7 @@ impl Lull {
             _ if safety.high_qc().vote_data.view < view => State::Idle,
             State::Waiting(due) if is_waiting && out.poll(due) => {
                 out.send_all(routes::for_every_seat(cx, peers, view), Message::Wake);
+                self.stirred_at = cx.now;
                 State::Awake
             }
             State::Waiting(_) if is_waiting => return,
@@ -140,7 +159,7 @@ impl Lull {
         let certified = safety.high_qc().vote_data.block;
         !safety.has_timed_out()
             && (tree.head() == certified || tree.descends(tree.head(), certified))
-            && self.committed_at < self.view_began + LONGEST_LULL
+            && (self.is_staying || self.committed_at < self.view_began + LONGEST_LULL)
             && uncommitted.all(|node| node.header().payload_len == 0)
     }
 

@@ -4,18 +4,22 @@
 //! requests for each block that it [opens](Next::Open). What the rest of the node must hear of comes out as [`Outcome`]s.
 
 mod resting;
+mod staying;
 mod vast;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochal_consensus::{BlockSizeLimit, BlockTree, Counted, Safety, ViewCertificate};
 use epochal_ledger::Execution;
 use epochal_protocol::{
     Block, BlockId, BlockRef, Checkpoint, CommitProof, Equivocation, Evidence, Height, Invalid, LedgerHead,
-    Payload, Proposal, PublicKey, Qc, Rank, Request, SeatIndex, Tc, Time, Timeout, Verified, View, Vote,
+    MemberId, Payload, Proposal, PublicKey, Qc, Rank, Request, SeatIndex, Tc, Time, Timeout, Verified, View,
+    Vote,
 };
 
+use self::staying::Renewal;
+pub(crate) use self::staying::Service;
 use super::carryover::Carryover;
 use super::collector::{Collector, Source};
 use super::evidence::{Accuser, accused_seat};
@@ -40,7 +44,7 @@ use crate::job::Work;
 use crate::mempool::Leader;
 use crate::outbox::{Outbox, stage};
 use crate::peers::{Peers, Suspicion};
-use crate::{Message, Milestone};
+use crate::{Message, Milestone, ObjectionStatus};
 
 /// What the orderer borrows for one call, and the outcomes of that call.
 pub(crate) struct Env<'a> {
@@ -60,6 +64,8 @@ pub(crate) enum Outcome {
     TermBegan,
     /// It will propose no more blocks in this term.
     TermEnded,
+    /// Nobody has objected for a while, and the leader, who may be this node, stays.
+    Renewed,
     /// It has sent out a block with this many bytes of requests.
     Published { bytes: usize },
     /// The present or the next leader, who may be this node, has proposed this many.
@@ -95,6 +101,7 @@ pub(crate) struct Orderer {
     /// The process is about to stop.
     has_resigned: bool,
     is_checking_qc: bool,
+    objections: BTreeMap<MemberId, ObjectionStatus>,
 }
 
 /// The parts whose state is of one epoch. The value is replaced whole at a handover, so none can be forgotten.
@@ -113,6 +120,7 @@ struct EpochState {
     /// The latest whole block that this node has passed on to its site.
     passed_on: Rank,
     lull: Lull,
+    renewal: Renewal,
     /// This node's latest vote, and when it was last sent.
     last_vote: Option<(Vote, Time)>,
     /// How often this node has sent its timeout in the present view.
@@ -144,6 +152,7 @@ impl EpochState {
             solicitation: Solicitation::default(),
             passed_on: Rank::default(),
             lull: Lull::new(cx.now),
+            renewal: Renewal::default(),
             last_vote: None,
             timeouts_sent: 0,
             forgers: BTreeSet::new(),
@@ -164,6 +173,7 @@ impl Orderer {
             budget: ViewBudget::new(cx.seats()),
             has_resigned: false,
             is_checking_qc: false,
+            objections: BTreeMap::new(),
         }
     }
 
@@ -215,6 +225,9 @@ impl Orderer {
         (waiting, since): (usize, Option<Time>),
     ) -> Option<Next> {
         let view = env.safety.view();
+        if !env.cx.full_term.is_zero() || self.epoch.proposer.stays() {
+            self.follow_stay(env);
+        }
         if self.epoch.proposer.poll_backlog(env.cx, view, waiting, since, env.peers, env.out) {
             env.pacemaker.on_backlog();
         }
@@ -246,6 +259,9 @@ impl Orderer {
     /// Requests that are being built into a block have left the queue, and still count as ready.
     fn with_building(&self, env: &Env, supply: Supply) -> Supply {
         let is_building = self.open_slot(env).is_some_and(|(view, _)| self.builder.has_begun(view));
+        if self.epoch.proposer.awaits_budget() {
+            return Supply { has_ready: false, has_full_block: false, ..supply };
+        }
         Supply { has_ready: is_building || supply.has_ready, ..supply }
     }
 
@@ -269,7 +285,8 @@ impl Orderer {
             ViewCertificate::Tc(tc) if safety.high_qc().vote_data.view <= tc.view => tc.signers().collect(),
             _ => safety.high_qc().quorum.signers().collect(),
         };
-        let collectors = routes::summing_collectors(cx, peers, safety.view());
+        let collectors =
+            routes::summing_collectors(cx, peers, Rank { view: safety.view(), ..safety.high_qc().rank() });
         Choice { cx, peers, quickest, collectors, timeout, bytes, is_backlogged }.relays(&mut out.rng)
     }
 
@@ -359,13 +376,13 @@ impl Orderer {
         Ok(())
     }
 
-    /// At the start of a view, says how well our site's relays have served us.
-    fn report_on_relays(&mut self, env: &mut Env) {
+    /// Tells the leader of `view` how well our site's relays have served us. So many payloads are still `on_their_way`.
+    fn report_on_relays(&mut self, env: &mut Env, view: View, on_their_way: u32) {
         let cx = env.cx;
-        if self.shortfall.end_view(cx.now) && cx.site.is_some() {
+        if self.shortfall.end_view(cx.now, on_their_way) && cx.site.is_some() {
             env.outcomes.push(Outcome::ShortOfShards);
         }
-        let (next, seats) = (cx.leader(env.safety.view().next()), env.peers.relays_seen(cx));
+        let (next, seats) = (cx.leader(view), env.peers.relays_seen(cx));
         if env.safety.seat().is_some() && !seats.is_empty() {
             env.out.send(next, Message::Relayers { epoch: cx.epoch(), seats });
         }
@@ -400,7 +417,7 @@ impl Orderer {
         }
         let proposal = proposal.verify(&cx.committee)?;
         self.verify_qc(env, &header.justify)?;
-        env.pacemaker.on_header(at, header, env.safety.view(), cx.now);
+        env.pacemaker.on_header(cx, at, header, env.safety.view());
         if header.view == env.safety.view() {
             self.epoch.lull.on_header(header, cx.now);
             // Nothing else comes from a vast committee's leader, whose pongs can queue behind everyone's requests.
@@ -629,11 +646,11 @@ impl Orderer {
         let to = match collector.is_for_everyone(env.cx, env.safety, tree, qc) {
             // Only receipts must not wait for a site's collectors, if no later block will bring as much.
             true if is_summed && (is_under_way || !commits_entries(env.cx, env.safety, qc)) => {
-                routes::for_every_seat(env.cx, env.peers, view)
+                routes::for_every_seat(env.cx, env.peers, qc.rank())
             }
             true => routes::for_leaders_qc(env.cx, env.peers, is_under_way),
             false if is_summed => routes::for_summed_qc(env.cx, env.peers, &qc.vote_data),
-            false if source == Source::Own => routes::for_own_qc(env.cx, env.peers, view),
+            false if source == Source::Own => routes::for_own_qc(env.cx, env.peers, qc.rank()),
             false => Vec::new(),
         };
         env.out.send_all(to, Message::certificate(qc));
@@ -667,6 +684,7 @@ impl Orderer {
             ViewCertificate::Qc(_) => {}
         }
         let view = env.safety.view();
+        self.budget.on_view();
         if env.cx.leads(view) && self.declines_to_lead(env.pacemaker) && !self.has_resigned {
             tracing::warn!(
                 "this node's votes keep coming too late to count, so it sits out its turn as leader"
@@ -675,7 +693,7 @@ impl Orderer {
         env.outcomes.extend(send_new_view(env.cx, env.safety, env.peers, env.out).map(Outcome::MayLackView));
         self.epoch.lull.on_view(env.cx.now);
         self.epoch.timeouts_sent = 0;
-        self.report_on_relays(env);
+        self.report_on_relays(env, view.next(), 0);
         self.relay_early_shards(env);
         self.epoch.collector.prune(env.safety);
         self.end_term(env);
@@ -825,7 +843,7 @@ impl Orderer {
         let EpochState { tree, voter, lull, .. } = &mut self.epoch;
         let (commit, now) = (qc.vote_data.commits.expect("a commit certificate commits"), env.cx.now);
         for node in tree.path_to(commit.block).into_iter().filter_map(|at| tree.get(at)) {
-            self.budget.on_committed(&env.cx.committee, node.header());
+            self.budget.on_committed(env.cx, node.header(), env.safety.view());
             if node.header().last {
                 env.pacemaker.on_stepped_down(env.cx, node.header().view);
             }
@@ -833,6 +851,7 @@ impl Orderer {
         tree.commit(commit.block, commit.ledger_head);
         voter.on_committed(commit.block.height);
         lull.on_commit(now);
+        self.renew(env, qc.vote_data.view, &commit);
         if !executions.is_empty() || qc.vote_data.last {
             env.pacemaker.on_commit(qc.vote_data.view);
         }
@@ -858,7 +877,9 @@ impl Orderer {
 
     /// The bytes of requests that our next block should carry.
     pub fn block_bytes(&self) -> usize {
-        self.block_size.bytes().min(self.budget.for_term().block)
+        self.block_size
+            .bytes()
+            .min(self.epoch.proposer.earned_budget().unwrap_or(self.budget.for_term()).block)
     }
 
     /// What our next block is waiting for, if we have a term in this view.

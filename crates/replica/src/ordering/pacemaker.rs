@@ -11,9 +11,13 @@ use epochal_protocol::{
 };
 
 use super::collector::Source;
+use super::stay::Stay;
 use super::timing::{Recorder, Timing};
 use super::view_timer::{Expiry, ViewTimer};
+use super::watch::{Seen, Watch};
+use crate::Grievance;
 use crate::context::Context;
+use crate::mempool::Placed;
 use crate::outbox::Outbox;
 use crate::peers::{Peers, Suspicion};
 
@@ -21,12 +25,13 @@ use crate::peers::{Peers, Suspicion};
 pub(crate) struct Pacemaker {
     view_timer: ViewTimer,
     timing: Timing,
+    watch: Watch,
 }
 
 /// What the node has measured of itself and its peers.
 impl Pacemaker {
     pub fn new(view: View, now: Time) -> Self {
-        Self { view_timer: ViewTimer::new(view, now), timing: Timing::default() }
+        Self { view_timer: ViewTimer::new(view, now), timing: Timing::default(), watch: Watch::new(now) }
     }
 
     /// Something that was `due` has only now happened.
@@ -78,9 +83,27 @@ impl Pacemaker {
 
 /// What has happened in consensus.
 impl Pacemaker {
-    pub(super) fn on_header(&mut self, at: BlockRef, header: &Header, view: View, now: Time) {
-        self.timing.on_header(at, header, view, now);
-        self.view_timer.on_header(header, now);
+    pub(super) fn on_header(&mut self, cx: &Context, at: BlockRef, header: &Header, view: View) {
+        self.timing.on_header(at, header, view, cx.now);
+        self.view_timer.on_header(header, cx.now);
+        if header.view == view && !cx.full_term.is_zero() {
+            self.watch.on_header(header, cx.now);
+        }
+    }
+
+    /// A block that held this much has been executed.
+    pub fn on_placed(&mut self, block: Placed) {
+        self.watch.on_placed(block);
+    }
+
+    /// The leader has served everyone for another span, and stays.
+    pub(super) fn on_renewed(&mut self, cx: &Context) {
+        self.view_timer.on_renewed(cx);
+        self.timing.on_renewed();
+    }
+
+    pub(super) fn stay_mut(&mut self) -> &mut Stay {
+        &mut self.view_timer.stay
     }
 
     /// Takes a QC that outranks the highest in `safety`.
@@ -100,6 +123,7 @@ impl Pacemaker {
         let is_by_tc = matches!(safety.view_certificate(), ViewCertificate::Tc(_));
         self.view_timer.enter(cx, &self.timing, view, is_by_tc);
         self.timing.on_views_ended(view.0 - left.0, safety.high_qc().vote_data.view >= left, cx.now);
+        self.watch.on_view(safety.high_qc().vote_data.block.height);
         true
     }
 
@@ -141,6 +165,7 @@ impl Pacemaker {
         self.timing.on_views_ended(1, true, cx.now);
         let last = std::mem::replace(&mut self.view_timer, ViewTimer::new(view, cx.now));
         self.view_timer.inherit(cx, last);
+        self.watch.on_epoch();
     }
 }
 
@@ -171,6 +196,36 @@ impl Pacemaker {
         self.view_timer.poll(cx, &self.timing, leader, out)
     }
 
+    /// What this node has against the leader, which is at this `distance`.
+    pub(super) fn poll_grievance(
+        &mut self,
+        cx: &Context,
+        seen: Seen,
+        distance: Duration,
+        out: &mut Outbox,
+    ) -> Option<Grievance> {
+        let Self { view_timer, timing, watch } = self;
+        let allowed = view_timer.allowed(cx, timing, distance);
+        // A node that cannot keep up would only time out again in the next view.
+        let could_vote = seen.is_ready && seen.lag < allowed.committing;
+        let lag = seen.lag + 2 * timing.qc_latency();
+        let found = watch.poll(cx, Seen { lag, ..seen }, allowed, out);
+        if view_timer.has_timed_out() {
+            let is_due = view_timer.poll_left_out(cx, timing, out);
+            return found.or(could_vote.then_some(Grievance::TimedOut)).filter(|_| is_due);
+        }
+        found.or(view_timer.poll_outstayed(cx, timing, out).then_some(Grievance::TermOver))
+    }
+
+    pub(super) fn stay(&self) -> &Stay {
+        &self.view_timer.stay
+    }
+
+    /// The share of the time for which a leader must keep this node busy while its requests queue.
+    pub fn demanded(&self) -> f64 {
+        self.watch.demanded()
+    }
+
     /// The measurements, by which blocks and batches are paced.
     pub fn timing(&self) -> &Timing {
         &self.timing
@@ -186,7 +241,7 @@ impl Pacemaker {
         self.view_timer.timed_out()
     }
 
-    /// How long a leader's term is.
+    /// How long a leader's short term is.
     pub fn term(&self, cx: &Context) -> Duration {
         self.view_timer.timeouts(cx, &self.timing).term
     }

@@ -65,6 +65,12 @@ impl Patience {
         };
     }
 
+    /// This leader has served everyone for a while, and stays. That is as good as a turn that ends in a step-down.
+    pub fn on_renewed(&mut self, committee: &Committee, leader: MemberId) {
+        (self.drought, self.before_return) = (Duration::ZERO, Duration::ZERO);
+        self.end_view(committee, leader, Duration::ZERO, Duration::ZERO);
+    }
+
     /// Weighs the leaders' times by the stakes of this committee.
     pub fn weigh(&mut self, committee: &Committee) {
         let used = ByStake::of(committee, |seat| self.used.get(&seat.member).copied());

@@ -67,6 +67,10 @@ struct Term {
     placed: usize,
     bytes: usize,
     budget: TermBudget,
+    /// The bytes that were committed while nobody objected, which add to the budget.
+    earned: usize,
+    /// Whether nobody has objected yet. A term that has spent its budget then waits for more, and does not end.
+    stays: bool,
     /// Whether we have yet to see if the term is leaving a backlog.
     is_unjudged: bool,
     /// Whether the `last` block has been proposed.
@@ -163,7 +167,8 @@ impl Term {
 
     /// Whether another payload could take the view beyond what validators vote for. The term then ends at once.
     fn is_full(&self) -> bool {
-        self.bytes + self.budget.block > self.budget.term
+        let budget = self.budget.with(self.earned);
+        self.bytes + budget.block > budget.term
     }
 
     /// Whether confirming the next block is worth the pairing that it costs every validator. It always is for a block
@@ -227,6 +232,8 @@ impl Proposer {
             placed: 0,
             bytes: 0,
             budget,
+            earned: 0,
+            stays: false,
             is_unjudged: true,
             is_over: false,
             confirmed_at: Time(0),
@@ -239,6 +246,29 @@ impl Proposer {
         if let Some(term) = &mut self.term {
             (term.rested_until, term.ends) = (now, ends);
         }
+    }
+
+    /// Whether the term was last [known](Self::follow) to have no objection.
+    pub fn stays(&self) -> bool {
+        self.term.as_ref().is_some_and(|term| term.stays)
+    }
+
+    /// The term `ends` then at the latest. So many of its bytes have been committed and have `earned` more, unless somebody has objected.
+    pub fn follow(&mut self, now: Time, ends: Time, earned: Option<usize>) {
+        if let Some(term) = &mut self.term {
+            (term.earned, term.stays) = (term.earned.max(earned.unwrap_or(0)), earned.is_some());
+            term.ends = term.ends.min(if term.is_full() && !term.stays { now } else { ends });
+        }
+    }
+
+    /// Whether no more requests can be proposed until some have been committed.
+    pub fn awaits_budget(&self) -> bool {
+        self.term.as_ref().is_some_and(|term| term.stays && term.is_full())
+    }
+
+    /// The term's budget, if it has added to that.
+    pub fn earned_budget(&self) -> Option<TermBudget> {
+        self.term.as_ref().filter(|term| term.earned > 0).map(|term| term.budget.with(term.earned))
     }
 
     /// Makes the next block the `last`.
@@ -353,7 +383,7 @@ impl Proposer {
         let (view, high_qc) = (safety.view(), safety.high_qc());
         let has_own_qc = high_qc.vote_data.view == view;
         term.bytes += content.body.payload.bytes().len();
-        if term.is_full() {
+        if term.is_full() && !term.stays {
             term.ends = term.ends.min(cx.now);
         }
         let last = cx.now >= term.ends && content.left.lets_term_end(term) && has_own_qc;

@@ -3,9 +3,9 @@
 //! A QC that is made by a distant leader costs two long hops: the votes go there, and the QC comes back. So in each view two
 //! seats of every site are *collectors*. They get a copy of each vote, make the same QCs, and hand them to their site.
 //! Certificates prove themselves, and the leader goes on collecting for everyone, so two dead or Byzantine collectors cost their
-//! site only the hops that they would have saved, and only for that view.
+//! site only the hops that they would have saved, and only for that view, or for a few dozen blocks of it.
 //!
-//! Collectors are drawn by stake from the view's number, so choosing them takes no message and no state.
+//! Collectors are drawn by stake from the view's number and the block's height, so choosing them takes no message and no state.
 //!
 //! In a vast committee a vote goes only to the collectors of its own site, who exchange [sums](super::sums).
 
@@ -13,13 +13,15 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use epochal_protocol::limits::MAX_RELAY_BYTES;
-use epochal_protocol::{Domain, Header, PublicKey, Seat, SeatIndex, SeededRng, View, VoteData};
+use epochal_protocol::{Domain, Header, Height, PublicKey, Rank, Seat, SeatIndex, SeededRng, View, VoteData};
 use rand::seq::IndexedRandom;
 
 use crate::context::Context;
 use crate::peers::{Peers, Site};
 
 const COLLECTORS: usize = 2;
+/// Where leaders stay, collectors are drawn afresh for each run of so many blocks, or two bad ones would slow their site for a whole term.
+const SHIFT: u64 = 32;
 /// The leaders of so many views before one collect in it only while they answer.
 const RECENT_VIEWS: u64 = 4;
 /// Each time that a timeout is repeated in a large committee, it goes to this many times as many of the coming leaders.
@@ -30,12 +32,35 @@ const TC_GROUPS: u16 = 13;
 /// The weight of a seat that is away or slow, where stakes are whole numbers. It is drawn only if its whole group is such.
 const UNFIT: f64 = 1e-9;
 
+/// The place in a view for which collectors are drawn. What concerns no block goes to those of the view's start.
+#[derive(Clone, Copy)]
+pub(crate) struct Place(Rank);
+
+impl From<Rank> for Place {
+    fn from(rank: Rank) -> Self {
+        Self(rank)
+    }
+}
+
+impl From<View> for Place {
+    fn from(view: View) -> Self {
+        Self(Rank { view, height: Height(0) })
+    }
+}
+
 /// A site's collectors in a view: the first two in a random order by stake, but for those that are away or know themselves to be slow.
 ///
 /// Nodes may disagree on who is at a site. So each seat's place follows from the view and that seat alone, as in rendezvous hashing.
 /// The leader counts as one of its own site's, where its blocks soon bring each QC. It is too busy to make sums, so there it comes last.
-fn collectors_of(cx: &Context, peers: &Peers, site: Site, view: View) -> Vec<PublicKey> {
-    let (leader, draw) = (cx.leader(view), Domain::COLLECTOR.digest(&(cx.committee.checkpoint(), view)));
+fn collectors_of(cx: &Context, peers: &Peers, site: Site, at: Place) -> Vec<PublicKey> {
+    let Place(Rank { view, height }) = at;
+    let draw = match height.0 / SHIFT {
+        shift if shift > 0 && !cx.full_term.is_zero() => {
+            Domain::COLLECTOR.digest(&(cx.committee.checkpoint(), view, shift))
+        }
+        _ => Domain::COLLECTOR.digest(&(cx.committee.checkpoint(), view)),
+    };
+    let leader = cx.leader(view);
     let [offset, step] = [0, 1].map(|nth| u64::from_le_bytes(draw.0.as_chunks().0[nth]));
     let place = |index: SeatIndex| {
         let seat = &cx.committee[index];
@@ -67,22 +92,26 @@ pub(crate) fn sums_votes(cx: &Context, peers: &Peers) -> bool {
 }
 
 /// Every site's collectors, which may include this node.
-pub(crate) fn all_collectors(cx: &Context, peers: &Peers, view: View) -> impl Iterator<Item = PublicKey> {
-    peers.sites().all().flat_map(move |(site, _)| collectors_of(cx, peers, site, view))
+pub(crate) fn all_collectors(
+    cx: &Context,
+    peers: &Peers,
+    at: impl Into<Place> + Copy,
+) -> impl Iterator<Item = PublicKey> {
+    peers.sites().all().flat_map(move |(site, _)| collectors_of(cx, peers, site, at.into()))
 }
 
 /// The same if they add up votes, and otherwise none.
-pub(super) fn summing_collectors(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
-    if sums_votes(cx, peers) { all_collectors(cx, peers, view).collect() } else { Vec::new() }
+pub(super) fn summing_collectors(cx: &Context, peers: &Peers, at: impl Into<Place> + Copy) -> Vec<PublicKey> {
+    if sums_votes(cx, peers) { all_collectors(cx, peers, at).collect() } else { Vec::new() }
 }
 
-fn own_collectors(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
-    collectors_of(cx, peers, peers.sites().of(&cx.me), view)
+fn own_collectors(cx: &Context, peers: &Peers, at: impl Into<Place> + Copy) -> Vec<PublicKey> {
+    collectors_of(cx, peers, peers.sites().of(&cx.me), at.into())
 }
 
 /// Whether this node takes a peer, or itself, for one of its site's collectors.
-pub(crate) fn collects(cx: &Context, peers: &Peers, node: &PublicKey, view: View) -> bool {
-    collectors_of(cx, peers, peers.sites().of(node), view).contains(node)
+pub(crate) fn collects(cx: &Context, peers: &Peers, node: &PublicKey, at: impl Into<Place> + Copy) -> bool {
+    collectors_of(cx, peers, peers.sites().of(node), at.into()).contains(node)
 }
 
 /// Whether a site has collectors of votes. Within one site the leader is near everyone, and the rest may be far apart.
@@ -90,8 +119,8 @@ fn collects_votes(peers: &Peers, site: Site) -> bool {
     site != Site::Rest && peers.sites().all().nth(1).is_some()
 }
 
-fn is_collector(cx: &Context, peers: &Peers, view: View) -> bool {
-    collects(cx, peers, &cx.me, view)
+fn is_collector(cx: &Context, peers: &Peers, at: impl Into<Place> + Copy) -> bool {
+    collects(cx, peers, &cx.me, at)
 }
 
 /// Whether a large committee's leader leaves to its site's other collector what progress does not depend on.
@@ -117,46 +146,47 @@ pub(super) fn distinct(keys: impl Iterator<Item = PublicKey>) -> Vec<PublicKey> 
 /// Those who count such a vote, which may include this node.
 pub(super) fn for_vote(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<PublicKey> {
     if sums_votes(cx, peers) {
-        return own_collectors(cx, peers, voted.view);
+        return own_collectors(cx, peers, voted.rank());
     }
     let sites = peers.sites().all().filter(|&(site, _)| collects_votes(peers, site));
-    let collectors = sites.flat_map(|(site, _)| collectors_of(cx, peers, site, voted.view));
+    let collectors = sites.flat_map(|(site, _)| collectors_of(cx, peers, site, voted.rank().into()));
     distinct(collectors.filter(|key| *key != cx.leader(voted.view)).chain(leaders_for(cx, peers, voted)))
 }
 
 /// Whether this node is one of them.
 pub(super) fn counts_vote(cx: &Context, peers: &Peers, voted: &VoteData) -> bool {
     if sums_votes(cx, peers) {
-        return cx.leads(voted.view) || is_collector(cx, peers, voted.view);
+        return cx.leads(voted.view) || is_collector(cx, peers, voted.rank());
     }
     leaders_for(cx, peers, voted).any(|leader| leader == cx.me)
-        || (collects_votes(peers, peers.sites().of(&cx.me)) && is_collector(cx, peers, voted.view))
+        || (collects_votes(peers, peers.sites().of(&cx.me)) && is_collector(cx, peers, voted.rank()))
 }
 
 /// Those who count the sums of such votes, which may include this node.
 pub(super) fn for_sum(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<PublicKey> {
     let leaders = leaders_for(cx, peers, voted).chain([cx.leader(voted.view)]);
-    distinct(all_collectors(cx, peers, voted.view).chain(leaders))
+    distinct(all_collectors(cx, peers, voted.rank()).chain(leaders))
 }
 
 /// Those to whom a collector of sums passes a QC that is news, whoever made it. It will make no more sums of those votes,
 /// so all who would count them get it too.
 pub(super) fn for_summed_qc(cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<PublicKey> {
-    if !is_collector(cx, peers, voted.view) {
+    if !is_collector(cx, peers, voted.rank()) {
         return Vec::new();
     }
     let (sites, mut to) = (peers.sites(), for_sum(cx, peers, voted));
     to.retain(|peer| sites.of(peer) != sites.of(&cx.me));
-    to.extend(served_in(cx, peers, voted.view));
+    to.extend(served_in(cx, peers, voted.rank()));
     to
 }
 
 /// Those who are sent what every seat should hear in a view. Collectors of sums pass it on.
-pub(super) fn for_every_seat(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
+pub(super) fn for_every_seat(cx: &Context, peers: &Peers, at: impl Into<Place> + Copy) -> Vec<PublicKey> {
     if !sums_votes(cx, peers) {
         return peers.connected_seats(cx);
     }
-    let to = all_collectors(cx, peers, view).chain([cx.leader(view)]).chain(served_in(cx, peers, view));
+    let to =
+        all_collectors(cx, peers, at).chain([cx.leader(at.into().0.view)]).chain(served_in(cx, peers, at));
     distinct(to.filter(|key| *key != cx.me))
 }
 
@@ -168,8 +198,8 @@ pub(super) fn is_passed_on(cx: &Context, peers: &Peers, header: &Header) -> bool
 }
 
 /// Those to whom this node passes on what was sent [for every seat](for_every_seat).
-pub(super) fn onward(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
-    if sums_votes(cx, peers) { served_in(cx, peers, view) } else { Vec::new() }
+pub(super) fn onward(cx: &Context, peers: &Peers, at: impl Into<Place> + Copy) -> Vec<PublicKey> {
+    if sums_votes(cx, peers) { served_in(cx, peers, at) } else { Vec::new() }
 }
 
 /// Those who are sent what every seat would tell a view's leader. Collectors of sums tell it the same in their turn.
@@ -181,8 +211,8 @@ pub(super) fn towards_leader(cx: &Context, peers: &Peers, view: View) -> Vec<Pub
 }
 
 /// Those who are sent a QC of `view` that this node has made.
-pub(super) fn for_own_qc(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
-    if collects_votes(peers, peers.sites().of(&cx.me)) { served_in(cx, peers, view) } else { Vec::new() }
+pub(super) fn for_own_qc(cx: &Context, peers: &Peers, at: impl Into<Place> + Copy) -> Vec<PublicKey> {
+    if collects_votes(peers, peers.sites().of(&cx.me)) { served_in(cx, peers, at) } else { Vec::new() }
 }
 
 /// Those who are sent a QC of this node's own view. If a later block `is_under_way`, sites are left to their collectors: should
@@ -236,8 +266,8 @@ pub(super) fn for_tc(
 }
 
 /// The peers at this node's site, if it is a collector there. The second of a vast committee's begins from the other end.
-pub(crate) fn served_in(cx: &Context, peers: &Peers, view: View) -> Vec<PublicKey> {
-    let Some(place) = own_collectors(cx, peers, view).iter().position(|key| *key == cx.me) else {
+pub(crate) fn served_in(cx: &Context, peers: &Peers, at: impl Into<Place> + Copy) -> Vec<PublicKey> {
+    let Some(place) = own_collectors(cx, peers, at).iter().position(|key| *key == cx.me) else {
         return Vec::new();
     };
     let (sites, mut served) = (peers.sites(), peers.connected());

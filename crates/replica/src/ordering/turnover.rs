@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use epochal_protocol::{Committee, Epoch, Header, MemberId, View};
+use epochal_protocol::{Committee, Epoch, Header, MemberId, Time, View};
 
+use super::stay::TENURE;
 use crate::quantile::ByStake;
 
 /// What each leader committed in its latest turn. It is kept by member, and outlasts a close.
@@ -15,13 +16,17 @@ pub(super) struct Turnover {
     committed: BTreeMap<MemberId, usize>,
     /// The view of the last committed block, its leader, and its bytes so far.
     present: Option<((Epoch, View), MemberId, usize)>,
+    /// When that turn's latest stretch began, and its bytes so far.
+    stretch: (Time, usize),
     /// The figure after each of the latest turns, newest first.
     figures: [usize; 3],
 }
 
 impl Turnover {
     /// Takes the next committed block. A turn that a close has cut short says nothing of the load, and is not counted.
-    pub fn on_committed(&mut self, committee: &Committee, header: &Header) {
+    ///
+    /// If the leader `stays`, its turn counts as the fullest stretch of it that is as long as a [`TENURE`].
+    pub fn on_committed(&mut self, committee: &Committee, header: &Header, stays: bool) {
         let turn = (header.epoch, header.view);
         if let Some(((epoch, _), leader, bytes)) = self.present.take_if(|(present, ..)| *present != turn)
             && epoch == header.epoch
@@ -31,7 +36,12 @@ impl Turnover {
             self.figures[0] = self.of_a_blocking_set(committee);
         }
         let leader = committee[committee.leader(header.view)].member;
-        self.present.get_or_insert((turn, leader, 0)).2 += header.payload_len as usize;
+        if self.present.is_none() || (stays && header.time - self.stretch.0 >= TENURE) {
+            self.stretch = (header.time, 0);
+        }
+        self.stretch.1 += header.payload_len as usize;
+        let (.., most) = self.present.get_or_insert((turn, leader, 0));
+        *most = self.stretch.1.max(*most);
     }
 
     fn of_a_blocking_set(&self, committee: &Committee) -> usize {
@@ -61,7 +71,11 @@ mod tests {
         let header = fixture.block(1, fixture.tree.root(), &fixture.root_qc()).header().clone();
         for view in (2..200).map(|block| View(block / 2)) {
             let payload_len = if fixture.cx.committee.leader(view).0 < busy { 1000 } else { 10 };
-            turnover.on_committed(&fixture.cx.committee, &Header { view, payload_len, ..header.clone() });
+            turnover.on_committed(
+                &fixture.cx.committee,
+                &Header { view, payload_len, ..header.clone() },
+                false,
+            );
         }
         turnover.highest_of_late()
     }

@@ -10,11 +10,15 @@
 //! Byzantine leaders have under a third of the views. They can neither shrink the budget for long by failing their own,
 //! nor keep it large by stepping down while honest leaders fail. It never falls to nothing: if honest leaders proposed only
 //! empty blocks, attackers could help those through, and so have the budget restored without any request being placed.
+//!
+//! A leader that stays *earns* more, as in TCP's slow start: each byte that is committed while nobody objects makes room for two, until
+//! the largest budget of a view is in flight. An objection stops that, so a validator that is kept behind has the bound of one view from then on.
 
 use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, MAX_VIEW_BYTES};
-use epochal_protocol::{Committee, Header};
+use epochal_protocol::{Header, Height, View};
 
 use super::turnover::Turnover;
+use crate::context::Context;
 use crate::limits::CARRIED_BYTES;
 
 /// What a failed view adds to the strain, and what a step-down takes off. The strain rises while over 60% of views fail.
@@ -39,6 +43,9 @@ pub(crate) struct ViewBudget {
     base: usize,
     turnover: Turnover,
     strain: u32,
+    /// The bytes of the present view that have earned more, and the last height that may, once somebody has objected.
+    earned: usize,
+    earns_through: Option<Height>,
 }
 
 /// What a leader's own term may hold.
@@ -49,10 +56,25 @@ pub(crate) struct TermBudget {
     pub block: usize,
 }
 
+impl TermBudget {
+    fn of(term: usize) -> Self {
+        Self { term, block: (term / 4).min(MAX_PAYLOAD_BYTES) }
+    }
+
+    /// The budget once so many bytes have `earned` more.
+    pub fn with(self, earned: usize) -> Self {
+        if earned == 0 {
+            return self;
+        }
+        let beyond = Self::of((self.term + earned).min(MAX_VIEW_BYTES - OVERSHOOT));
+        Self { term: earned + beyond.term, ..beyond }
+    }
+}
+
 impl ViewBudget {
     pub fn new(seats: usize) -> Self {
         let base = (FOR_ALL_SEATS / seats).clamp(LEAST_UNSTRAINED, MAX_VIEW_BYTES);
-        Self { base, turnover: Turnover::default(), strain: 0 }
+        Self { base, turnover: Turnover::default(), strain: 0, earned: 0, earns_through: None }
     }
 
     /// The load goes on through a close, so the turnover is kept.
@@ -60,8 +82,25 @@ impl ViewBudget {
         *self = Self { turnover: std::mem::take(&mut self.turnover), ..Self::new(seats) };
     }
 
-    pub fn on_committed(&mut self, committee: &Committee, header: &Header) {
-        self.turnover.on_committed(committee, header);
+    /// Takes the next committed block, while this node is in `view`.
+    pub fn on_committed(&mut self, cx: &Context, header: &Header, view: View) {
+        let stays = !cx.full_term.is_zero();
+        self.turnover.on_committed(&cx.committee, header, stays);
+        if stays && header.view == view && self.earns_through.is_none_or(|last| header.height <= last) {
+            self.earned += header.payload_len as usize;
+        }
+    }
+
+    pub fn on_view(&mut self) {
+        (self.earned, self.earns_through) = (0, None);
+    }
+
+    pub fn is_earning(&self) -> bool {
+        self.earns_through.is_none()
+    }
+
+    pub fn stop_earning_above(&mut self, height: Height) {
+        self.earns_through = Some(height);
     }
 
     /// A TC has ended a view. Voters that have restarted know of no turnover, and may be why views fail. So all forget it
@@ -73,20 +112,20 @@ impl ViewBudget {
         }
     }
 
-    /// A `last` QC has ended a view.
+    /// A `last` QC has ended a view, or a calm view has been renewed.
     pub fn on_stepped_down(&mut self) {
         self.strain = self.strain.saturating_sub(STEP_DOWN);
     }
 
     /// We vote for no block that takes its view beyond this.
     pub fn for_votes(&self) -> usize {
-        self.given(self.turnover.highest_of_late(), self.strain)
+        self.earned
+            + (self.given(self.turnover.highest_of_late(), self.strain) + self.earned).min(MAX_VIEW_BYTES)
     }
 
     /// What our own term may hold. It allows for voters that have counted one more failure.
     pub fn for_term(&self) -> TermBudget {
-        let term = self.given(self.turnover.latest(), self.strain + FAILURE) - OVERSHOOT;
-        TermBudget { term, block: (term / 4).min(MAX_PAYLOAD_BYTES) }
+        TermBudget::of(self.given(self.turnover.latest(), self.strain + FAILURE) - OVERSHOOT)
     }
 
     fn given(&self, turnover: usize, strain: u32) -> usize {
@@ -131,10 +170,10 @@ mod tests {
     fn full_terms_raise_a_large_committees_budget_which_outlasts_a_close_and_not_four_failures() {
         let (mut fixture, mut budget) = (crate::testing::Fixture::new(), ViewBudget::new(1024));
         let header = fixture.block(1, fixture.tree.root(), &fixture.root_qc()).header().clone();
-        for view in (1..20).map(epochal_protocol::View) {
+        for view in (1..20).map(View) {
             let TermBudget { term, block } = budget.for_term();
             let payload_len = (term - block) as u32;
-            budget.on_committed(&fixture.cx.committee, &Header { view, payload_len, ..header.clone() });
+            budget.on_committed(&fixture.cx, &Header { view, payload_len, ..header.clone() }, view);
         }
         budget.begin_epoch(1024);
         let after_each_failure = [(); 4].map(|()| {

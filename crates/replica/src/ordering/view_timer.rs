@@ -7,8 +7,11 @@ use epochal_protocol::{
     Header, Invalid, MemberId, PublicKey, Qc, SeatIndex, Tc, Time, Timeout, Verified, View,
 };
 
+use super::lull::REST;
 use super::patience::Patience;
+use super::stay::Stay;
 use super::timing::{Demand, Timing};
+use super::watch::Allowed;
 use crate::context::{Context, REPEAT_PER_COPY};
 use crate::outbox::Outbox;
 use crate::peers::{MAX_ROUND_TRIP, ONE_SITE, Peers, Suspicion};
@@ -36,17 +39,23 @@ const MAX_EXCUSED: Duration = Duration::from_secs(1);
 /// A view's commits undo no more back-off than one failed view adds. A Byzantine leader has its accomplices' votes, so it
 /// can commit as often as it likes while honest leaders fail for want of time. But it leads less than a third of the views.
 const DECAYS_PER_VIEW: u32 = 2;
+/// Before it objects, a node allows so many gaps between blocks: for its own batching, for the leader's, and for one that was just missed.
+const BLOCKS_OF_MARGIN: u32 = 3;
+const SLACK_PARTS: u32 = 4;
 
 /// The clock of the present view.
 #[derive(Debug)]
 pub(crate) struct ViewTimer {
     pacemaker: Pacemaker,
     patience: Patience,
+    pub stay: Stay,
     /// How long the last leader outstayed its term. It is taken off the present term, so that Byzantine leaders in a
     /// row get little more than a grace each.
     overtime: Duration,
     /// Once we have timed out in this view: when to send our timeout again.
     resend_at: Option<Time>,
+    /// When we first did.
+    timed_out_at: Time,
     /// When the leader's last block was seen, or when we last pinged it for want of one. QCs say less, since collectors
     /// go on making them for a round after the leader has stopped.
     quiet_since: Time,
@@ -73,7 +82,7 @@ pub(crate) enum Expiry {
     Resend,
 }
 
-/// A term as all validators reckon it.
+/// A short term as all validators reckon it.
 fn term_length(cx: &Context, timing: &Timing, is_long: bool) -> Duration {
     let grown = if is_long { LONG_TERM } else { LONG_TERM.min(ROUNDS_IN_A_TERM * timing.usual_round()) };
     grown.max(Duration::from_millis(cx.tuning.term_ms))
@@ -87,6 +96,12 @@ fn leeway(cx: &Context, timing: &Timing) -> Duration {
     disputed + 2 * (2 * timing.check_delay(cx.now)).min(MAX_ALLOWANCE)
 }
 
+/// What a leader is allowed for hiccups: a part of the timeout, and more where we or the honest validators' disks are slow.
+fn slack(cx: &Context, timing: &Timing) -> Duration {
+    Duration::from_millis(cx.tuning.timeout_ms) / SLACK_PARTS
+        + 2 * (timing.local_delay(cx.now) + timing.honest_sync())
+}
+
 fn leading_member(cx: &Context, view: View) -> MemberId {
     cx.committee[cx.committee.leader(view)].member
 }
@@ -96,8 +111,10 @@ impl ViewTimer {
         Self {
             pacemaker: Pacemaker::new(view, now),
             patience: Patience::default(),
+            stay: Stay::new(view, now),
             overtime: Duration::ZERO,
             resend_at: None,
+            timed_out_at: now,
             quiet_since: now,
             commits: 0,
             payload_seen: Time(0),
@@ -243,7 +260,55 @@ impl ViewTimer {
 
     /// When the leader should propose its `last` block.
     pub fn term_ends(&self, cx: &Context, timing: &Timing) -> Time {
-        self.pacemaker.term_ends(self.timeouts(cx, timing))
+        self.pacemaker.term_ends(self.timeouts(cx, timing)).max(self.stay.ends(cx))
+    }
+
+    /// When to give up on the leader, unless it makes progress. It can stay only once it has had a block certified.
+    fn deadline(&self, cx: &Context, timing: &Timing, timeouts: Timeouts) -> Time {
+        let grace = self.pacemaker.turn(timeouts) - timeouts.term;
+        let round = timing.fixed_delay(cx).max(timing.usual_round()).max(timing.qc_latency());
+        let brief = round + slack(cx, timing);
+        self.pacemaker.deadline(timeouts, self.stay.deadline(cx, grace, brief, self.payload_seen))
+    }
+
+    /// How long the leader, which is at this `distance`, may take before we object.
+    ///
+    /// Slow rounds count only as far as earlier leaders had them too. So a network that has turned slow changes leader a few times.
+    pub fn allowed(&self, cx: &Context, timing: &Timing, distance: Duration) -> Allowed {
+        let fixed = timing.fixed_delay(cx);
+        let queueing = timing.usual_round().min(timing.qc_latency()).saturating_sub(fixed);
+        let pace = timing.pace(cx).min(timing.beat(cx) + 2 * queueing);
+        let margin = BLOCKS_OF_MARGIN * pace + slack(cx, timing);
+        let [heartbeat, drift] =
+            [cx.tuning.heartbeat_ms, cx.tuning.clock_drift_ms].map(Duration::from_millis);
+        Allowed {
+            opened: self.entered() + 2 * (fixed + queueing),
+            placing: distance + cx.round_trip / 2 + queueing + margin,
+            committing: 2 * (fixed + queueing) + margin,
+            idling: 2 * (heartbeat + self.peer_timeout(cx, timing)),
+            backdating: drift + timing.lead_over_quorum(),
+        }
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        self.resend_at.is_some()
+    }
+
+    /// Whether the view has long gone on since we timed out.
+    pub fn poll_left_out(&self, cx: &Context, timing: &Timing, out: &mut Outbox) -> bool {
+        out.poll(self.timed_out_at + self.timeouts(cx, timing).stall)
+    }
+
+    /// Whether the leader should have stepped down by now at the end of its full term, even if it was resting.
+    pub fn poll_outstayed(&self, cx: &Context, timing: &Timing, out: &mut Outbox) -> bool {
+        let rest = if cx.is_large() { REST } else { Duration::ZERO };
+        out.poll(self.stay.began() + cx.full_term + rest + self.pacemaker.turn(self.timeouts(cx, timing)))
+    }
+
+    /// The view has been renewed, which undoes as much of what failed views have done as a step-down would.
+    pub fn on_renewed(&mut self, cx: &Context) {
+        self.patience.on_renewed(&cx.committee, leading_member(cx, self.view()));
+        self.pacemaker.renew();
     }
 
     /// Whether a request that is forwarded now may reach the leader after its `last` block, because of the distance.
@@ -269,7 +334,9 @@ impl ViewTimer {
         assert!(view > self.view(), "views only rise");
         let timeouts = self.timeouts(cx, timing);
         // Any more than a turn was an outage, ours or the quorum's, and says nothing of the time that a view needs.
-        let lasted = (cx.now - self.entered()).min(self.pacemaker.turn(timeouts));
+        // A leader that stayed is judged by its last short term.
+        let stayed = (self.term_ends(cx, timing).min(cx.now) - self.entered()).saturating_sub(timeouts.term);
+        let lasted = (cx.now - (self.entered() + stayed)).min(self.pacemaker.turn(timeouts));
         let has_failed = is_by_tc || self.resend_at.is_some();
         let used = if has_failed { lasted } else { lasted.saturating_sub(timeouts.term) };
         self.patience.end_view(&cx.committee, leading_member(cx, self.view()), used, lasted);
@@ -277,6 +344,7 @@ impl ViewTimer {
         (self.resend_at, self.quiet_since, self.commits, self.has_seen_last) = (None, cx.now, 0, false);
         (self.progressed, self.census) = (cx.now, None);
         self.pacemaker.enter(view, cx.now);
+        self.stay.enter(cx, view);
     }
 
     /// The `last` block of this view has been committed. Returns whether that counts, as Byzantine leaders' do only once each.
@@ -339,7 +407,7 @@ impl ViewTimer {
         let is_hopeless = leader.is_some()
             || self.pacemaker.has_timed_out(cx.committee.leader(self.view()))
             || self.pacemaker.stake_timed_out(&cx.committee) >= cx.committee.blocking();
-        if !is_hopeless && !out.poll(self.pacemaker.deadline(timeouts)) {
+        if !is_hopeless && !out.poll(self.deadline(cx, timing, timeouts)) {
             return None;
         }
         if leader != Some(Suspicion::Certain) {
@@ -357,7 +425,11 @@ impl ViewTimer {
     pub fn on_timed_out(&mut self, cx: &Context, timing: &Timing, copies: usize, out: &mut Outbox) -> bool {
         let resend_at = cx.now + self.timeouts(cx, timing).stall.max(REPEAT_PER_COPY * copies as u32);
         out.wake_at(resend_at);
-        self.resend_at.replace(resend_at).is_none()
+        let is_first = self.resend_at.replace(resend_at).is_none();
+        if is_first {
+            self.timed_out_at = cx.now;
+        }
+        is_first
     }
 
     /// Counts a validator's timeout, and returns the TC if there now is one.

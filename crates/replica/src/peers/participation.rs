@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, Qc, Time, View};
+use epochal_protocol::{Committee, Epoch, Height, MemberId, PublicKey, Qc, Rank, Time, View};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -58,8 +58,8 @@ struct Sightings {
     timeout: Option<Time>,
     /// When its connection began. It may have restarted without its key, so what it signed before does not count.
     connected: Time,
-    /// The view that this node was in then. A QC of that view can come later, and hold a vote from before.
-    connected_in: (Epoch, View),
+    /// How far the blocks may have got by then. A QC that ranks no higher can come later, and hold a vote from before.
+    connected_in: (Epoch, Rank),
 }
 
 fn announce_period(cx: &Context) -> Duration {
@@ -82,7 +82,7 @@ impl Participation {
         let signers = || qc.quorum.signers().filter(|&signer| Some(signer) != next_leader);
         for seat in signers().filter_map(|index| committee.get(index)) {
             let sightings = self.members.entry(seat.member).or_default();
-            if (qc.vote_data.epoch, qc.vote_data.view) > sightings.connected_in {
+            if (qc.vote_data.epoch, qc.rank()) > sightings.connected_in {
                 sightings.vote = Some(now);
             }
         }
@@ -107,11 +107,13 @@ impl Participation {
         }
     }
 
-    /// Notes that a connection has begun, while this node is in `view`.
-    pub fn on_connected(&mut self, committee: &Committee, peer: &PublicKey, view: View, now: Time) {
-        if let Some(sightings) = self.sightings(committee, peer) {
-            sightings.connected = now;
-            sightings.connected_in = (committee.epoch(), view);
+    /// Notes that a connection has begun, when this node has `reached` a view and heard of blocks up to a height.
+    pub fn on_connected(&mut self, cx: &Context, peer: &PublicKey, reached: Rank) {
+        if let Some(sightings) = self.sightings(&cx.committee, peer) {
+            // Where views are short, the next is soon enough.
+            let height = if cx.full_term.is_zero() { Height(u64::MAX) } else { reached.height.next() };
+            sightings.connected = cx.now;
+            sightings.connected_in = (cx.epoch(), Rank { height, ..reached });
         }
     }
 
@@ -229,7 +231,7 @@ mod tests {
         let (mut fixture, mut participation) = (Fixture::new(), Participation::default());
         show_qc(&mut participation, &mut fixture, 1);
         fixture.advance(millis(1));
-        participation.on_connected(&fixture.cx.committee, &node(1), View(1), fixture.cx.now);
+        participation.on_connected(&fixture.cx, &node(1), Rank { view: View(1), height: Height(0) });
         show_qc(&mut participation, &mut fixture, 1);
         assert_eq!(participation.activity(&fixture.cx, PEER, fixture.cx.now), Activity::Silent);
         show_qc(&mut participation, &mut fixture, 2);

@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 
 use super::arrivals::Arrivals;
 use super::sites::{Site, Sites};
-use super::weights::{Flow, Weights};
+use super::weights::{Flow, MEAN_WEIGHT, Weights};
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::quantile::ByStake;
@@ -290,7 +290,7 @@ impl Peers {
         let OpenPing { sent, .. } = open.remove(open.iter().position(|open| open.nonce == nonce)?)?;
         known.latest_round_trips.rotate_right(1);
         (known.latest_round_trips[0], known.clock_lag) = (now - sent, sent - status.clock);
-        known.whereabouts = Some((sent, status.epoch, status.view, status.rested_at));
+        known.whereabouts = Some((sent, status.epoch, status.view, status.floor));
         self.on_round_trip(peer, now - sent)
     }
 
@@ -305,13 +305,11 @@ impl Peers {
     }
 
     /// The latest time at which a quorum, with this node, was in `view` or before it, by its answers to pings.
-    /// One that has rested beyond `committed` does not count.
+    /// One whose [floor](PeerStatus::floor) is beyond `committed` does not count.
     pub fn level_at(&self, cx: &Context, (view, committed): (View, Position)) -> Time {
         let level_at = |key: &PublicKey| match self.known.get(key).and_then(|known| known.whereabouts) {
             _ if *key == cx.me => cx.now,
-            Some((sent, epoch, its, rested_at))
-                if (epoch, its) <= (cx.epoch(), view) && rested_at <= committed =>
-            {
+            Some((sent, epoch, its, floor)) if (epoch, its) <= (cx.epoch(), view) && floor <= committed => {
                 sent
             }
             _ => Time(0),
@@ -422,6 +420,11 @@ impl Peers {
     /// The flow to which a peer's requests are charged in a fair queue.
     pub fn flow(&self, peer: &PublicKey) -> Flow {
         self.weights.of(peer)
+    }
+
+    /// About what part of a leader's full blocks this node's member is sure of.
+    pub fn share_of_blocks(&self, cx: &Context) -> f64 {
+        f64::from(self.flow(&cx.me).weight) / (f64::from(MEAN_WEIGHT) * cx.seats() as f64)
     }
 
     /// The same flow in the queues for history and state, where stake counts for nothing.
@@ -933,7 +936,7 @@ mod tests {
         for seat in [1, 2] {
             ping(&mut f, seat);
             let [(_, Message::Ping(nonce, status))] = f.sent()[..] else { panic!("no ping") };
-            f.peers.on_pong(&node(seat), nonce, PeerStatus { rested_at: Position(9), ..status }, f.cx.now);
+            f.peers.on_pong(&node(seat), nonce, PeerStatus { floor: Position(9), ..status }, f.cx.now);
         }
         let levels = [8, 9].map(|known| f.peers.level_at(&f.cx, (f.safety.view(), Position(known))));
         assert_eq!(levels, [Time(0), f.cx.now]);

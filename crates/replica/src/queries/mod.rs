@@ -6,6 +6,7 @@ mod gate;
 mod inquiry;
 mod read_index;
 mod reads;
+mod trail;
 
 pub(crate) use balances::Balances;
 pub(crate) use epoch_gate::EpochGate;
@@ -13,3 +14,4 @@ pub(crate) use gate::{Gate, GateInputs, GateKeeper};
 pub(crate) use inquiry::Inquiry;
 pub(crate) use read_index::{Coverage, ReadIndex};
 pub(crate) use reads::{OpenCall, Reads, Routed};
+pub(crate) use trail::Trail;

@@ -13,6 +13,9 @@ impl Replica {
         // A certificate that commits nothing can bring the node into a view whose past it does not know.
         let committed_in = self.safety.commit_qc().map_or(View(0), |qc| qc.vote_data.view);
         let (inputs, view) = (self.gate_inputs(), self.safety.view().min(committed_in.next()));
+        if !self.cx.full_term.is_zero() {
+            self.trail.follow(self.cx.now, inputs.known_position, self.short_term());
+        }
         let follows_consensus = self.follows_consensus();
         let commit =
             self.safety.commit_qc().map(|qc| (qc.vote_data.epoch, committed_in, qc.vote_data.block.height.0));

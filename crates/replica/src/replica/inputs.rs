@@ -158,6 +158,9 @@ impl Replica {
                     self.pacemaker.on_backlog();
                 }
             }
+            Message::Objection { view, grievance, .. } => {
+                self.order(|ordering, env| ordering.on_objection(env, from, view, grievance))
+            }
             Message::Wake => self.ordering.on_woken(),
             Message::OutOfReach(members) => self.reach.on_out_of_reach(from, members),
             Message::WhoStays(attempt) => {
@@ -401,7 +404,8 @@ impl Replica {
                 {
                     let (at, ledger_head, governs) = (*at, execution.ledger_head, execution.governs);
                     // A node that lags learns that much later what has been placed.
-                    self.requests.on_executed(now, execution, self.pacemaker.timing().qc_latency() + lag);
+                    let latency = self.pacemaker.timing().qc_latency() + lag;
+                    self.pacemaker.on_placed(self.requests.on_executed(now, execution, latency));
                     let is_closed = self.is_closed();
                     self.ordering.on_executed(at, ledger_head, is_closed);
                     if governs && !self.proposed_node_keys().is_empty() {

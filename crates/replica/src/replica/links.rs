@@ -1,6 +1,6 @@
 //! Links to peers: whom the node wants, by which name each goes, and the pings by which they learn where the others stand.
 
-use epochal_protocol::PublicKey;
+use epochal_protocol::{PublicKey, Rank};
 use rand::RngExt;
 
 use super::Replica;
@@ -29,7 +29,8 @@ impl Replica {
         self.pacemaker.on_connected(&self.cx, &peer);
         self.participation.set_whole(peer, false);
         self.reach.on_link_change(peer);
-        self.participation.on_connected(&self.cx.committee, &peer, self.safety.view(), self.cx.now);
+        let reached = Rank { view: self.safety.view(), height: self.ordering.highest_height() };
+        self.participation.on_connected(&self.cx, &peer, reached);
         self.ping(vec![peer]);
         self.startup.challenge(&self.cx, vec![peer], &mut self.out);
         self.catch_up.on_connected(peer);

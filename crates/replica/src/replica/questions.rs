@@ -67,8 +67,13 @@ impl Replica {
             && self.on_conflict().is_none()
     }
 
+    pub(super) fn short_term(&self) -> Duration {
+        self.pacemaker.term(&self.cx).max(Duration::from_millis(self.cx.tuning.term_ms))
+    }
+
+    /// The gate counts in short terms, however long leaders stay.
     pub(super) fn gate_inputs(&self) -> GateInputs {
-        let term = self.pacemaker.term(&self.cx).max(Duration::from_millis(self.cx.tuning.term_ms));
+        let term = self.short_term();
         GateInputs {
             now: self.cx.now,
             readiness: self.readiness(),
@@ -157,7 +162,7 @@ impl Replica {
             is_whole: self.is_whole(),
             sync_ms: self.pacemaker.timing().own_sync().as_millis().try_into().unwrap_or(u16::MAX),
             site: self.cx.site,
-            rested_at: self.ordering.rested_at(),
+            floor: self.ordering.rested_at().max(self.trail.floor()),
             is_short_of_shards: self.ordering.is_short_of_shards(self.cx.now),
         }
     }
@@ -233,6 +238,8 @@ impl Replica {
             rivals: self.trust.rivals().iter().copied().collect(),
             round_trip_us: cx.round_trip.as_micros() as u64,
             term_us: self.pacemaker.term(cx).as_micros() as u64,
+            objections: self.ordering.objections(),
+            demanded_percent: (100.0 * self.pacemaker.demanded()) as u8,
             roll_call: self.epoch.open_roll_call().cloned(),
             members,
             governance: ledger.map(|ledger| ledger.governance()),

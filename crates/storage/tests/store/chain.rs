@@ -41,6 +41,7 @@ pub fn genesis() -> Genesis {
         directory: Default::default(),
         tags: None,
         predecessor: None,
+        term_seconds: None,
         rules: Rules {
             epoch_seconds: 3600,
             trusting_seconds: 7200,

@@ -373,6 +373,13 @@ class SetSpareStake:
 
 
 @dataclass(frozen=True)
+class SetTerm:
+    """Sets how long a leader stays while nobody objects."""
+
+    seconds: U32
+
+
+@dataclass(frozen=True)
 class Approve:
     motion: (
         Admit
@@ -396,6 +403,7 @@ class Approve:
         | SetBic
         | SetOverseer
         | SetSpareStake
+        | SetTerm
     )
 
 

@@ -160,6 +160,7 @@ impl Participants {
             version: epochal_protocol::VERSION,
             tags: None,
             predecessor: None,
+            term_seconds: Some(plan.term_seconds),
             directory: GenesisDirectory { overseer: None, members },
             rules,
             governors: vec![self.governor.public()],

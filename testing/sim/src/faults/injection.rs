@@ -124,6 +124,9 @@ impl World {
         if matches!(milestone, Milestone::TimedOut { declined: true, .. }) {
             self.coverage.note("turn declined");
         }
+        if let Milestone::Objected { grievance, .. } = milestone {
+            self.coverage.note(&format!("objected: {grievance:?}"));
+        }
         let Some(crash_point) = self.crash_points.extract_if(.., |crash_point| crash_point.at == name).next()
         else {
             return;

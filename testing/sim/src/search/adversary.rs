@@ -232,6 +232,14 @@ impl<'a> Adversary<'a> {
                 copies += usize::from(filter.extra_copies);
             }
         }
+        let mut message = message.clone();
+        if let Message::Pong(_, status) = &mut message
+            && inbound
+            && self.strategy.puppets.backdate
+        {
+            status.clock = Time(0);
+        }
+        let message = &message;
         let (from, carried_bytes) = (world.machines[from].node_key, size(message) + MESSAGE_OVERHEAD_BYTES);
         for _ in 0..copies.min((MAX_CARRIED_BYTES - self.carried_bytes) / carried_bytes) {
             self.carried_bytes += carried_bytes;
@@ -293,6 +301,7 @@ impl<'a> Adversary<'a> {
             Audience::Leader => seat(id) == Some(committee.leader(view)),
             Audience::NextLeader => seat(id) == Some(committee.leader(view.next())),
             Audience::BareQuorum => is_needed(place),
+            Audience::AllButLeader => seat(id) != Some(committee.leader(view)),
             Audience::Rest => !is_needed(place),
             Audience::Sender => sender == Some(id),
             Audience::These(bits) => bits >> (place % 16) & 1 == 1,

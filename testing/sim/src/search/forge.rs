@@ -10,7 +10,7 @@ use epochal_protocol::{
     BlockId, BlockRef, Certifiable, Checkpoint, Epoch, Hash, Height, Operation, Payload, Position, Qc, Rank,
     Request, RequestId, Sender, Sequence, Time, View, Vote, VotingSecret, codec,
 };
-use epochal_replica::{Message, PeerStatus, StateSyncMessage, Want};
+use epochal_replica::{Grievance, Message, PeerStatus, StateSyncMessage, Want};
 use epochal_storage::Store;
 
 use super::blocks::{self, Requests, spoil};
@@ -121,6 +121,10 @@ impl Forge {
         Some(match *step {
             Move::Blocks(_) | Move::FetchHistory => unreachable!("these moves make several messages"),
             Move::Wake => Message::Wake,
+            Move::Object { next, hearsay } => {
+                let grievance = if hearsay { Grievance::Hearsay } else { Grievance::LateRequests };
+                Message::Objection { epoch, view: View(known.view.0 + u64::from(next)), grievance }
+            }
             Move::Qc { qc } => Message::Certificate(ViewCertificate::Qc(Arc::new(known.qc(qc, known.view)))),
             Move::Tc { age } => Message::Certificate(ViewCertificate::Tc(Arc::new(known.tc(world, age)?))),
             Move::Vote { age, rival, spoiled } => {
@@ -174,7 +178,7 @@ impl Forge {
                     sync_ms: 0,
                     is_short_of_shards: false,
                     site: None,
-                    rested_at: Default::default(),
+                    floor: Default::default(),
                 };
                 Message::Ping(self.rng.seed(), peer_status)
             }

@@ -58,6 +58,7 @@ impl Draw for Setting {
             observers: rng.percent(40),
             outages: (0..rng.one_of([0, 0, 0, 1, 2])).map(|_| Outage::draw(rng)).collect(),
             no_seeds: rng.percent(50),
+            stays: rng.percent(60),
             rise: rng.percent(15),
             new_node_keys: if rng.percent(10) { several(rng, 1, 2) } else { Vec::new() },
             roll_backs: if rng.percent(20) { several(rng, 1, 3) } else { Vec::new() },
@@ -116,6 +117,8 @@ impl Draw for Puppets {
             never_close: rng.percent(35),
             never_yield: rng.percent(20),
             pace_ms: magnitude(rng, 70, 1000),
+            backdate: rng.percent(15),
+            commit_slowly: rng.percent(15),
         }
     }
 }
@@ -170,13 +173,14 @@ impl Draw for Trigger {
 
 impl Draw for Audience {
     fn draw(rng: &mut Rng) -> Self {
-        match rng.within(0..=11) {
+        match rng.within(0..=12) {
             0..=2 => Self::Everyone,
             3 => Self::Leader,
             4 => Self::NextLeader,
             5 | 6 => Self::BareQuorum,
             7 => Self::Rest,
             8 => Self::Sender,
+            12 => Self::AllButLeader,
             9 => Self::These(1 << rng.within(0..=2)),
             _ => Self::These(rng.within(0..=1023) as u16),
         }
@@ -232,7 +236,7 @@ impl Draw for Blocks {
 impl Draw for Move {
     fn draw(rng: &mut Rng) -> Self {
         let (age, spoiled, flag) = (small(rng, 50, 32), rng.percent(25), rng.percent(40));
-        match rng.within(0..=27) {
+        match rng.within(0..=30) {
             0..=6 | 27 => Self::Blocks(Blocks::draw(rng)),
             7 if flag => Self::Wake,
             7..=9 => Self::Qc { qc: QcChoice::draw(rng) },
@@ -248,6 +252,7 @@ impl Draw for Move {
             20 => Self::FetchHistory,
             21 | 22 => Self::Challenge,
             23 => Self::Lagging,
+            28..=30 => Self::Object { next: flag, hearsay: spoiled },
             24 => Self::Frame { victim: rng.within(0..=9) as u8 },
             _ => Self::Repeat { kind: Kind::draw(rng), age, garbled: spoiled },
         }

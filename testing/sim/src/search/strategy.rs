@@ -42,6 +42,9 @@ pub(super) struct Setting {
     /// Whether nodes have no seed peers, and so know only the committee.
     #[serde(default)]
     pub no_seeds: bool,
+    /// Whether a leader stays until somebody objects.
+    #[serde(default)]
+    pub stays: bool,
     /// Whether the first Byzantine member asks for one more unit of stake, if the fault bound has room. It may then say
     /// that it lags.
     #[serde(default)]
@@ -135,6 +138,12 @@ pub(super) struct Puppets {
     pub never_yield: bool,
     /// If not zero, the time between their blocks.
     pub pace_ms: u32,
+    /// They take every honest clock to stand at zero, and so date each block just after its parent.
+    #[serde(default)]
+    pub backdate: bool,
+    /// They ask for no confirmations and fill the window, so a filter that delays their votes delays only commits.
+    #[serde(default)]
+    pub commit_slowly: bool,
 }
 
 /// What happens to some of the messages that puppets send, or are sent.
@@ -198,6 +207,7 @@ pub(super) enum Audience {
     NextLeader,
     /// The last few, who are a quorum only with the Byzantine stake.
     BareQuorum,
+    AllButLeader,
     /// Those whom the bare quorum leaves out.
     Rest,
     /// The one whose message was the trigger.
@@ -213,6 +223,11 @@ pub(super) enum Move {
     Blocks(Blocks),
     /// A claim that work is waiting.
     Wake,
+    /// An objection to the leader of this view or the next.
+    Object {
+        next: bool,
+        hearsay: bool,
+    },
     /// A QC, alone.
     Qc {
         /// Which one.
@@ -364,12 +379,13 @@ pub(super) enum Kind {
     Ping,
     Recovery,
     Fetch,
+    Objection,
     /// History, state, and any message that is not listed.
     Other,
 }
 
 impl Kind {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Forward,
         Self::Block,
         Self::Vote,
@@ -380,6 +396,7 @@ impl Kind {
         Self::Ping,
         Self::Recovery,
         Self::Fetch,
+        Self::Objection,
         Self::Other,
     ];
 
@@ -397,6 +414,7 @@ impl Kind {
             Message::FetchBlocks { .. } | Message::FetchEntries { .. } | Message::FetchCheckpoints { .. } => {
                 Self::Fetch
             }
+            Message::Objection { .. } => Self::Objection,
             _ => Self::Other,
         }
     }

@@ -89,6 +89,7 @@ fn plan(setting: &Setting) -> Plan {
         },
         // Where hops are long, every seat is one of its site's two collectors.
         sites: if setting.extra_hop_ms >= 4 { stakes.len().div_ceil(2) } else { 0 },
+        term_seconds: if setting.stays { epochal_protocol::DEFAULT_TERM_SECONDS } else { calm.term_seconds },
         has_seeds: !setting.no_seeds,
         rekey_seconds: if setting.new_node_keys.is_empty() { calm.rekey_seconds } else { 1 },
         tuning: if setting.production { Tuning::default() } else { tiny },
@@ -106,6 +107,10 @@ fn tune(tuning: &mut Tuning, puppets: &Puppets) {
     }
     if puppets.never_yield {
         tuning.term_ms = NEVER_MS;
+    }
+    if puppets.commit_slowly {
+        (tuning.confirm, tuning.window) =
+            (epochal_replica::Confirm::Never, Some(epochal_protocol::limits::WINDOW));
     }
     if puppets.pace_ms > 0 {
         tuning.pace_us = Some(1000 * u64::from(puppets.pace_ms));

@@ -70,6 +70,7 @@ mod slow_disks;
 mod slow_link;
 mod slow_network;
 mod split_views;
+mod staying;
 mod stolen_homes;
 mod syncing_witness;
 mod vast;

@@ -39,7 +39,7 @@ fn status_of(world: &World, id: MachineId, can_lead: bool) -> PeerStatus {
         sync_ms: 0,
         is_short_of_shards: false,
         site: None,
-        rested_at: Default::default(),
+        floor: Default::default(),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Wire version 8, which is today's without [`Message::EntriesNotNow`]. Its messages of lanes are not understood.
+//! Wire version 8, which is today's without [`Message::EntriesNotNow`] and [`Message::Objection`]. Its messages of lanes are not understood.
 
 use epochal_protocol::Position;
 use epochal_protocol::codec::Malformed;
@@ -14,6 +14,8 @@ pub const V8: WireVersion = WireVersion {
         Message::EntriesNotNow { from, .. } => {
             (CURRENT.encode)(&Message::Entries { from, under: Position(0), proved: None })
         }
+        // Leaders stay only from protocol version 4, in which such a node takes no part.
+        Message::Objection { .. } => None,
         _ => (CURRENT.encode)(message),
     },
     decode: |bytes| match bytes {

@@ -79,7 +79,16 @@ pub fn gather(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> Registry
         ("copy_left_seconds", "How long that should take", copy_seconds as f64),
         ("held_requests", "Requests of clients that wait for an entry", status.held_requests as f64),
         ("round_trip_seconds", "To the farther validators", status.round_trip_us as f64 / 1e6),
-        ("term_seconds", "How long the present leader may propose", status.term_us as f64 / 1e6),
+        (
+            "term_seconds",
+            "How long the present leader is sure to lead, whoever objects",
+            status.term_us as f64 / 1e6,
+        ),
+        (
+            "demanded_busy_ratio",
+            "How busy a leader must keep this node while its requests queue",
+            f64::from(status.demanded_percent) / 100.0,
+        ),
         ("roll_call_open", "1 during a roll call", status.roll_call.is_some().into()),
         ("seats", "Seats in the committee", status.committee.len() as f64),
         ("peers", "Nodes to which there is a link", dispatcher.peers.connected().len() as f64),

@@ -43,6 +43,8 @@ pub(super) struct Pool {
     placed: usize,
     /// Those that every validator is asked to keep.
     listed: Vec<RequestId>,
+    /// How many requests that are in no block first went to a leader at each time.
+    unplaced_since: BTreeMap<Time, usize>,
 }
 
 #[derive(Debug)]
@@ -64,6 +66,13 @@ enum Stage {
     Placed,
 }
 
+impl Held {
+    /// Since when it has waited for a leader to place it.
+    fn unplaced_since(&self) -> Option<Time> {
+        self.first_sent.filter(|_| self.stage != Stage::Placed)
+    }
+}
+
 pub(super) fn units(request: &Request) -> usize {
     request.credit_units() as usize
 }
@@ -81,6 +90,25 @@ impl Pool {
     /// What is in no block.
     pub fn unplaced(&self) -> usize {
         self.queued + self.sent
+    }
+
+    /// When the oldest request that is in no block first went to a leader.
+    pub fn with_leader(&self) -> Option<Time> {
+        self.unplaced_since.first_key_value().map(|(since, _)| *since)
+    }
+
+    /// A request has waited since one time, and now since another.
+    fn recount(&mut self, before: Option<Time>, after: Option<Time>) {
+        if let Some(since) = after {
+            *self.unplaced_since.entry(since).or_default() += 1;
+        }
+        if let Some(since) = before {
+            let count = self.unplaced_since.get_mut(&since).expect("it was counted");
+            *count -= 1;
+            if *count == 0 {
+                self.unplaced_since.remove(&since);
+            }
+        }
     }
 
     /// Whether anything waits to go to the leader.
@@ -138,6 +166,7 @@ impl Pool {
     pub fn remove(&mut self, id: RequestId) -> Vec<CallId> {
         let Some(held) = self.held.swap_remove(&id) else { return Vec::new() };
         self.listed.retain(|listed| *listed != id);
+        self.recount(held.unplaced_since(), None);
         if self.held.capacity() > 8 * self.held.len().max(MIN_CAPACITY) {
             self.held.shrink_to(2 * self.held.len());
         }
@@ -205,7 +234,10 @@ impl Pool {
     fn send(&mut self, id: RequestId, now: Time) -> Option<Request> {
         let held = self.held.get_mut(&id).filter(|held| held.stage == Stage::Queued)?;
         held.stage = Stage::Sent(now);
-        held.first_sent.get_or_insert(now);
+        if held.first_sent.is_none() {
+            held.first_sent = Some(now);
+            *self.unplaced_since.entry(now).or_default() += 1;
+        }
         self.queued -= units(&held.request);
         self.sent += units(&held.request);
         Some(Request::clone(&held.request))
@@ -264,7 +296,10 @@ impl Pool {
     /// Returns the stage that the request was at, if it is held.
     fn set_stage(&mut self, id: RequestId, stage: Stage) -> Option<Stage> {
         let held = self.held.get_mut(&id)?;
+        let waited = held.unplaced_since();
         let (before, units) = (std::mem::replace(&mut held.stage, stage), units(&held.request));
+        let waits = held.unplaced_since();
+        self.recount(waited, waits);
         *self.amount_at(before) -= units;
         *self.amount_at(stage) += units;
         Some(before)

@@ -15,7 +15,7 @@ use super::secret_seed::SecretSeed;
 use super::unchecked::Slice;
 use crate::mempool::name::name;
 
-/// The names of the requests that have been verified for one term. The jobs of that term share it, and the ordering
+/// The names of the requests that have lately been verified for one term. The jobs of that term share it, and the ordering
 /// thread uses it only at a handover. A name goes in only after its signature is verified, so a forgery keeps nothing out.
 ///
 /// Jobs take turns at the lock, so each name is hashed beforehand, and only its secret digest is kept. Two collide in about one
@@ -23,7 +23,22 @@ use crate::mempool::name::name;
 #[derive(Clone, Debug)]
 pub(super) struct VerifiedNames {
     seed: u64,
-    digests: Arc<Mutex<HashSet<u64, FixedState>>>,
+    digests: Arc<Mutex<Digests>>,
+}
+
+/// Two generations, the younger first.
+#[derive(Debug, Default)]
+struct Digests([HashSet<u64, FixedState>; 2]);
+
+impl Digests {
+    fn contains(&self, digest: &u64) -> bool {
+        self.0.iter().any(|generation| generation.contains(digest))
+    }
+
+    /// Adds one that was in neither generation a moment ago, and returns whether it is still new.
+    fn insert(&mut self, digest: u64) -> bool {
+        self.0[0].insert(digest)
+    }
 }
 
 impl VerifiedNames {
@@ -42,12 +57,19 @@ impl VerifiedNames {
         let repeats = digests.iter().filter(|digest| names.contains(digest)).count();
         let is_mostly_new = 2 * repeats < requests.len();
         if is_mostly_new {
-            names.extend(digests);
+            names.0[0].extend(digests);
         }
         is_mostly_new
     }
 
-    fn lock(&self) -> MutexGuard<'_, HashSet<u64, FixedState>> {
+    /// Forgets the older generation.
+    pub fn age(&self) {
+        let mut digests = self.lock();
+        digests.0.swap(0, 1);
+        digests.0[0].clear();
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Digests> {
         self.digests.lock().expect("a worker that panics stops the node")
     }
 }

@@ -124,6 +124,14 @@ impl ProposalQueue {
         self.names.get_or_insert_with(|| VerifiedNames::new(rng.next_u64()))
     }
 
+    /// Forgets the names that were verified before the last call, so that a long term keeps no more than a short one.
+    pub fn age_names(&mut self) {
+        self.names.iter().for_each(VerifiedNames::age);
+        if self.ready_costly.is_empty() {
+            self.costly_names.clear();
+        }
+    }
+
     /// The weight of the requests that have been checked.
     pub fn ready_bytes(&self) -> usize {
         self.ready_bytes

@@ -14,6 +14,8 @@ impl Orderer {
     pub fn rest(&mut self, env: &mut Env, is_waiting: bool) {
         let EpochState { lull, proposer, tree, .. } = &mut self.epoch;
         let was_resting = lull.is_resting();
+        let stay = env.pacemaker.stay();
+        lull.set_staying(stay.is_calm(env.cx) && env.cx.now < stay.ends(env.cx));
         lull.poll(env.cx, env.safety, tree, is_waiting || self.has_resigned, env.peers, env.out);
         if was_resting {
             env.pacemaker.on_rested(env.cx.now);

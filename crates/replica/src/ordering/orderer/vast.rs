@@ -49,7 +49,7 @@ impl Orderer {
     pub(super) fn send_block(&self, env: &mut Env, parcel: Parcel) {
         let header = parcel.block.header();
         if routes::is_passed_on(env.cx, env.peers, header) && !self.epoch.solicitation.is_for(header.view) {
-            let mut to = routes::for_every_seat(env.cx, env.peers, header.view);
+            let mut to = routes::for_every_seat(env.cx, env.peers, header.rank());
             let sites = env.peers.sites();
             to.extend(
                 env.peers.connected().into_iter().filter(|peer| sites.seats_in(sites.of(peer)).is_empty()),
@@ -69,7 +69,7 @@ impl Orderer {
             && let Some((block, _)) = self.epoch.pending.whole_block(header.reference(), &self.epoch.tree)
         {
             self.epoch.passed_on = header.rank();
-            env.out.send_all(routes::onward(env.cx, env.peers, header.view), Message::Block(block));
+            env.out.send_all(routes::onward(env.cx, env.peers, header.rank()), Message::Block(block));
         }
     }
 

@@ -51,6 +51,8 @@ pub(crate) struct Timing {
     others_sync: Option<Duration>,
     honest_sync: Duration,
     clock_lead: Duration,
+    /// How far our clock is ahead of the slowest in the best quorum.
+    lead_over_quorum: Duration,
 }
 
 impl Timing {
@@ -127,7 +129,8 @@ impl Timing {
         self.quorum_sync = peers.quorum_sync(cx, self.own_sync());
         self.others_sync = peers.others_sync(cx);
         self.own_sync.note_round_of_pings();
-        let lead = peers.lead_over_quorum(cx).max(peers.lead_over_all(cx).min(clock_allowance));
+        self.lead_over_quorum = peers.lead_over_quorum(cx);
+        let lead = self.lead_over_quorum.max(peers.lead_over_all(cx).min(clock_allowance));
         let drift = Duration::from_millis(cx.tuning.clock_drift_ms);
         self.clock_lead = if lead > drift { lead - drift / 2 } else { Duration::ZERO };
     }
@@ -147,7 +150,8 @@ impl Timing {
         self.honest_sync
     }
 
-    fn fixed_delay(&self, cx: &Context) -> Duration {
+    /// The part of a round that is distance, or slow syncs.
+    pub fn fixed_delay(&self, cx: &Context) -> Duration {
         pacer::fixed_delay(cx.round_trip, self.quorum_sync)
     }
 
@@ -171,6 +175,17 @@ impl Timing {
         self.health.end_views(count, led);
         self.usual_round.end_view(now);
         self.backlogs.end_view(led);
+    }
+
+    /// The present view has been renewed. Its rounds still count only once it has ended, or its leader would set its own limits.
+    pub fn on_renewed(&mut self) {
+        self.health.end_views(1, true);
+        self.backlogs.end_view(true);
+        self.own_delay.on_stepped_down();
+    }
+
+    pub fn lead_over_quorum(&self) -> Duration {
+        self.lead_over_quorum
     }
 
     /// The present leader says that its term is ending with a backlog.
@@ -208,7 +223,7 @@ impl Timing {
     }
 
     /// The time between blocks while nothing queues.
-    fn beat(&self, cx: &Context) -> Duration {
+    pub fn beat(&self, cx: &Context) -> Duration {
         pacer::beat(&cx.tuning, cx.seats(), self.fixed_delay(cx))
     }
 

@@ -4,6 +4,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::Parser;
+use epochal_protocol::DEFAULT_TERM_SECONDS;
+use epochal_protocol::limits::MAX_TERM_SECONDS;
 use epochal_replica::Tuning;
 use epochal_storage::Options;
 use epochal_workload::{Concentration, Offer, Rudeness};
@@ -66,6 +68,9 @@ pub struct Load {
     /// Closes an epoch this often
     #[arg(long, value_name = "SECONDS", default_value_t = 86_400, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     epoch_length: u64,
+    /// How long a leader stays while nobody objects. With 0, leaders rotate
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TERM_SECONDS, value_parser = clap::value_parser!(u32).range(..=i64::from(MAX_TERM_SECONDS)))]
+    term: u32,
     /// Sets keys of every node's `[tuning]` table, as in TOML: 'term_ms=500,confirm="always"'
     #[arg(long, value_name = "KEY=VALUE,...", value_parser = parse_tuning)]
     tune: Option<Tuning>,
@@ -127,12 +132,14 @@ fn parse_tuning(settings: &str) -> Result<Tuning, toml::de::Error> {
 }
 
 impl Load {
-    /// Reads a scenario from flags with spaces between them, as a test would write it.
+    /// Reads a scenario from flags with spaces between them, as a test would write it. Its term is that of [`Plan::calm`] by default.
     ///
     /// # Panics
     /// If the flags are not valid.
     pub fn from_flags(flags: &str) -> Self {
-        let words = std::iter::once("load").chain(flags.split_whitespace());
+        let term = format!("--term={}", Plan::calm(&[]).term_seconds);
+        let term = (!flags.contains("--term")).then_some(term.as_str());
+        let words = std::iter::once("load").chain(term).chain(flags.split_whitespace());
         Self::try_parse_from(words).unwrap_or_else(|error| panic!("{error}"))
     }
 
@@ -148,6 +155,7 @@ impl Load {
             seed: self.seed,
             observers: self.observers,
             epoch_seconds: self.epoch_length,
+            term_seconds: self.term,
             tuning: self.tune.clone().unwrap_or_default(),
             store: Options { cache_bytes: self.cache_mib << 20, ..Options::default() },
             link_faults: LinkFaults::delay_only(Duration::from_micros(self.local_round_trip_us / 2)),

@@ -129,6 +129,11 @@ impl Report {
         self.stats.transfers.len() - self.stats.saved
     }
 
+    /// About how many times the leader changed, the warm-up included.
+    pub fn views(&self) -> usize {
+        self.coverage.count("EnteredView") as usize / self.seats
+    }
+
     /// The processor time that the mean founder's threads of this kind took for each settled transfer.
     pub fn cpu_us_per_transfer(&self, resource: Resource) -> f64 {
         let settled = self.whole.settled_per_s * self.timeline.len() as f64;
@@ -188,11 +193,13 @@ impl fmt::Display for Report {
             ("long_haul_mb", (self.long_haul_bytes / 1_000_000) as usize),
             ("blocks_fetched", self.coverage.count("FetchedBlock") as usize),
             ("timeouts", self.timeouts as usize),
+            ("views", self.views()),
             ("dropped_messages", self.coverage.count("message dropped at a full link") as usize),
         ];
         writeln!(f)?;
         figures.iter().try_for_each(|(name, figure)| writeln!(f, "{name:20} {figure:.1}"))?;
-        counts.iter().try_for_each(|(name, count)| writeln!(f, "{name:20} {count}"))
+        counts.iter().try_for_each(|(name, count)| writeln!(f, "{name:20} {count}"))?;
+        self.coverage.starting_with("objected").try_for_each(|(what, count)| writeln!(f, "{what} {count}"))
     }
 }
 

@@ -125,6 +125,10 @@ public sealed interface Motion {
     @Variant(20)
     record SetSpareStake(BigInteger stake) implements Motion {}
 
+    /** Sets how long a leader stays while nobody objects. */
+    @Variant(21)
+    record SetTerm(@U32 long seconds) implements Motion {}
+
     /** A member's two offline keys, in the order of their numbers. */
     enum KeyRole {
         /** The key that signs its administrative requests. */

@@ -1,0 +1,291 @@
+//! A leader stays until somebody objects. `variants/fast staying` also runs many of the other scripts that way.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use epochal_protocol::{DEFAULT_TERM_SECONDS, Motion};
+use epochal_replica::{Activity, Grievance, Message, Status, Tuning};
+use epochal_sim::{Attack, Crash, LinkFaults, Load, MachineId, Plan, Report, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+/// Equal seats that are 40 ms apart, with production's timers, under a leader that has settled in.
+fn calm(seats: usize, change: impl FnOnce(&mut Plan)) -> Verdict<World> {
+    let mut plan = Plan {
+        term_seconds: DEFAULT_TERM_SECONDS,
+        tuning: Tuning::default(),
+        link_faults: LinkFaults::delay_only(ms(20)),
+        load: Some(ms(100)),
+        ..Plan::calm(&vec![10; seats])
+    };
+    change(&mut plan);
+    let mut world = running(plan)?;
+    world.run_for(seconds(3))?;
+    Ok(world)
+}
+
+fn status(world: &World, id: MachineId) -> Status {
+    world.status(id).expect("running")
+}
+
+/// The leader, and two machines that do not lead.
+fn cast(world: &World) -> [MachineId; 3] {
+    [0, 1, 2].map(|nth| (leader(world, 0) + nth) % world.plan.stakes.len())
+}
+
+/// How many views begin in this span, and how many timeouts are signed.
+fn changes(world: &mut World, span: Duration) -> Verdict<[u64; 2]> {
+    let counts = |world: &World| [status(world, 0).view.0, world.coverage.count("TimedOut")];
+    let before = counts(world);
+    world.run_for(span)?;
+    Ok([0, 1].map(|nth| counts(world)[nth] - before[nth]))
+}
+
+fn time_to_settle(world: &mut World, at: MachineId) -> Verdict<Duration> {
+    let began = world.elapsed();
+    settle(world, Some(at))?;
+    Ok(world.elapsed() - began)
+}
+
+#[test]
+fn a_leader_stays_for_its_term_and_then_steps_down() -> Verdict {
+    let mut world = calm(4, |plan| plan.term_seconds = 10)?;
+    assert_eq!(changes(&mut world, seconds(6))?, [0, 0]);
+    assert_eq!(changes(&mut world, seconds(3))?, [1, 0]);
+    assert_eq!(world.coverage.count("Objected"), 0);
+    Ok(())
+}
+
+#[test]
+fn the_governors_can_have_leaders_rotate_and_stay_again() -> Verdict {
+    let mut world = calm(4, |_| ())?;
+    for (term, views) in [(0, 6..20), (30, 0..1)] {
+        carry(&mut world, Motion::SetTerm { seconds: term })?;
+        world.run_for(seconds(1))?;
+        let [entered, timeouts] = changes(&mut world, seconds(4))?;
+        assert!(views.contains(&entered) && timeouts == 0, "{entered} views and {timeouts} timeouts");
+    }
+    Ok(())
+}
+
+#[test]
+fn one_that_objects_to_every_leader_leaves_each_two_seconds_fails_no_view_and_is_named() -> Verdict {
+    for attack in [Attack::Object, Attack::HideObjection] {
+        let mut world = calm(7, |plan| plan.stakes[6] = 1)?;
+        world.attack(6, &[attack]);
+        assert_eq!(changes(&mut world, seconds(10))?, [5, 0], "{attack}");
+        let heard = status(&world, 0).objections;
+        let accusers = heard.iter().filter(|it| it.grievance != Grievance::Hearsay).map(|it| Some(it.member));
+        assert_eq!(Vec::from_iter(accusers), [world.member(6)]);
+    }
+    Ok(())
+}
+
+/// With one honest objector they are a blocking set, but only to the validators that they have told.
+#[test]
+fn liars_that_second_an_objection_behind_the_leaders_back_fail_no_view() -> Verdict {
+    let mut world = calm(7, |_| ())?;
+    for _ in 0..4 {
+        let (Status { epoch, view, .. }, [leads, honest, liar]) = (status(&world, 0), cast(&world));
+        let (other_liar, dupe) = ((liar + 1) % 7, (liar + 2) % 7);
+        let objection = Message::Objection { epoch, view, grievance: Grievance::LateRequests };
+        world.machines().for_each(|to| world.slip(honest, to, objection.clone()));
+        [liar, other_liar].into_iter().for_each(|from| world.slip(from, dupe, objection.clone()));
+        wait(&mut world, "the leader steps down", |world| leader(world, 0) != leads)?;
+        world.run_for(ms(50))?;
+    }
+    assert_eq!(world.coverage.count("TimedOut") - world.coverage.count("turn declined"), 0);
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_serves_badly_and_will_not_step_down_holds_a_transfer_only_briefly() -> Verdict {
+    for attacks in [&[Attack::Censor, Attack::Object][..], &[Attack::SlowCommit], &[Attack::Slow]] {
+        let mut world = calm(7, |_| ())?;
+        let [liar, victim, _] = cast(&world);
+        world.attack(liar, attacks);
+        let waited = time_to_settle(&mut world, victim)?;
+        world.run_until("it is ousted", ms(1500).saturating_sub(waited), |world| {
+            leader(world, victim) != liar
+        })?;
+        assert!(waited < ms(1300), "{attacks:?} held a transfer for {waited:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_leaves_out_one_node_or_its_observer_loses_its_term() -> Verdict {
+    for is_observer in [false, true] {
+        let mut world = calm(4, |plan| (plan.observers, plan.load) = (1, None))?;
+        let [censor, seat, _] = cast(&world);
+        let victim = if is_observer { 4 } else { seat };
+        world.lose_messages(Box::new(move |from, to, message| {
+            (from, to) == (victim, censor) && (message.forwarded().is_some() || message.kind() == "Objection")
+        }));
+        let waited = time_to_settle(&mut world, victim)?;
+        assert!(waited < ms(800), "{waited:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_backdates_its_blocks_holds_block_time_back_for_under_four_seconds() -> Verdict {
+    for load in [Some(ms(100)), None] {
+        let mut world = calm(4, |plan| plan.load = load)?;
+        let [liar, witness, _] = cast(&world);
+        world.attack(liar, &[Attack::Backdate]);
+        world.run_for(seconds(2))?;
+        let held_at = status(&world, witness).time;
+        world.run_for(ms(500))?;
+        assert!(status(&world, witness).time - held_at < ms(1), "nothing was backdated");
+        world.run_until("block time goes on", seconds(2), |world| {
+            status(world, witness).time - held_at > seconds(2)
+        })?;
+        assert!(world.coverage.count("objected: OldBlockTime") > 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_clock_that_is_far_ahead_does_not_keep_unseating_leaders() -> Verdict {
+    let mut world = calm(4, |_| ())?;
+    world.skew_clock(cast(&world)[1], 10_000_000);
+    world.run_for(seconds(6))?;
+    assert_eq!(changes(&mut world, seconds(10))?, [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_keeps_its_blocks_from_one_validator_loses_its_term() -> Verdict {
+    let mut world = calm(4, |plan| plan.load = None)?;
+    let [liar, victim, _] = cast(&world);
+    world.lose_messages(Box::new(move |_, to, message| {
+        to == victim && matches!(message, Message::Block(_) | Message::Entries { .. })
+    }));
+    settle(&mut world, Some(liar))?;
+    world.run_until("it steps down", seconds(2), |world| leader(world, liar) != liar)?;
+    assert!(world.coverage.count("objected: WithheldBlocks") > 0, "{}", world.coverage);
+    Ok(())
+}
+
+#[test]
+fn a_validator_that_has_timed_out_alone_soon_votes_again() -> Verdict {
+    let mut world = calm(4, |plan| plan.load = None)?;
+    let [leads, hasty, _] = cast(&world);
+    world.cut(leads, hasty);
+    let before = world.coverage.count("TimedOut");
+    wait(&mut world, "it times out", |world| world.coverage.count("TimedOut") > before)?;
+    world.heal_network();
+    world.run_until("the leader steps down", seconds(1), |world| leader(world, hasty) != leads)?;
+    assert_eq!(world.coverage.count("objected: TimedOut"), 1);
+    Ok(())
+}
+
+#[test]
+fn a_validator_that_restarts_is_seen_to_vote_and_unseats_nobody() -> Verdict {
+    let mut world = calm(4, |_| ())?;
+    let [leads, restarted, witness] = cast(&world);
+    world.crash(restarted, Crash::Kill);
+    world.run_for(seconds(2))?;
+    // With another seat slow it is in every QC, and so announces no vote after its first.
+    world.delay_link((witness + 1) % 4, ms(15));
+    world.start(restarted)?;
+    world.run_for(seconds(12))?;
+    assert_eq!(status(&world, witness).committee[restarted].activity, Activity::Voting);
+    assert_eq!(leader(&world, witness), leads);
+    Ok(())
+}
+
+/// Everyone's pongs name the reader's own view, so only their floors show that it is behind.
+#[test]
+fn a_node_that_is_fed_old_commits_of_the_present_view_stops_serving_reads() -> Verdict {
+    let mut world = calm(4, |plan| plan.load = None)?;
+    let [leads, reader, other] = cast(&world);
+    let kept = Rc::new(RefCell::new(VecDeque::new()));
+    let keep = kept.clone();
+    world.lose_messages(Box::new(move |from, to, message| {
+        let is_ping = matches!(message, Message::Ping(..) | Message::Pong(..));
+        if (from, to) == (leads, reader) && matches!(message, Message::Block(_)) {
+            keep.borrow_mut().push_back(message.clone());
+        }
+        !is_ping && (from == reader || to == reader)
+    }));
+    // An idle leader's heartbeats each bring a commit, and there are enough of them to last.
+    let drip = |world: &mut World, seconds_of_it: u64| {
+        (0..seconds_of_it).try_for_each(|_| {
+            let next = kept.borrow_mut().pop_front();
+            next.into_iter().for_each(|message| world.slip(leads, reader, message));
+            world.run_for(seconds(1))
+        })
+    };
+    drip(&mut world, 6)?;
+    assert!(status(&world, reader).serving, "it has missed nothing yet");
+    let (payment, height) = (world.pay(Some(other)), status(&world, reader).height);
+    drip(&mut world, 8)?;
+    assert!(world.saved(payment).is_some() && status(&world, reader).height > height);
+    world.look_up(payment, Some(reader));
+    drip(&mut world, 1)?;
+    assert_eq!(world.coverage.count("client told NotFound"), 0, "it denied a saved transfer");
+    Ok(())
+}
+
+#[test]
+fn a_large_committee_rests_all_through_a_term_and_again_soon_after_a_payment() -> Verdict {
+    let mut world = calm(34, |plan| plan.load = None)?;
+    let view = status(&world, 0).view;
+    for payer in [1, 2] {
+        let before = status(&world, 0).height;
+        world.run_for(seconds(12))?;
+        let blocks = status(&world, 0).height.0 - before.0;
+        assert!(blocks <= 10, "{blocks} blocks");
+        let waited = time_to_settle(&mut world, payer)?;
+        assert!(waited < ms(250), "{waited:?}");
+    }
+    assert_eq!(status(&world, 0).view, view);
+    Ok(())
+}
+
+/// Nine validators at three sites, which settle about 25,000 a second if their processors take 15 times as long as the table says.
+fn surge(flags: &str) -> Verdict<Report> {
+    let network =
+        "--term 60 --validators 9 --round-trip-ms 80 --clients 400 --accounts 20000 --cache-mib 1024";
+    Load::from_flags(&format!("{network} --tune pace_us=14000 --rate 5000 --warm-up 3 --seconds 8 {flags}"))
+        .run()
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn an_overload_is_no_reason_to_object() -> Verdict {
+    let report = surge("--burst 0:8:40000 --cpu-percent 1500 --drain 1")?;
+    assert!(report.unresolved() > 50_000, "that was no overload: {report}");
+    assert!(report.coverage.count("Objected") == 0 && report.whole.settled_per_s > 20_000.0, "{report}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_leader_that_cannot_keep_up_gives_way_and_the_network_stays_with_one_that_can() -> Verdict {
+    let report = surge("--burst 0:8:20000 --cpu-percent 1000 --event 0,starve,leader,3")?;
+    assert!(report.coverage.count("Objected") > 0 && report.views() <= 3, "{report}");
+    assert!(report.timeline[3..].iter().all(|second| second.p99_ms < 750.0), "{report}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_fifth_of_the_stake_that_censors_and_objects_holds_no_transfer_for_three_seconds() -> Verdict {
+    let run = |term: u32| {
+        let network =
+            "--validators 15 --stakes 100 --round-trip-ms 80 --clients 200 --accounts 5000 --rate 500";
+        let lies = [2, 7, 10].map(|liar| format!("--event 0,lie,{liar},censor --event 0,lie,{liar},object"));
+        Load::from_flags(&format!("{network} --term {term} --warm-up 2 --seconds 30 {}", lies.join(" ")))
+            .run()
+    };
+    let (staying, rotating) = (run(60)?, run(0)?);
+    let bad_seconds = |report: &Report| report.timeline.iter().filter(|second| second.p99_ms > 500.0).count();
+    assert!(staying.unresolved() == 0 && staying.whole.max_ms < 3000.0, "{staying}");
+    assert!((1..bad_seconds(&rotating)).contains(&bad_seconds(&staying)), "{staying}\n{rotating}");
+    Ok(())
+}
