@@ -2,7 +2,8 @@
 //!
 //! A queue clears sooner in several blocks whose stages overlap than in one, so blocks are normally kept to 512 KiB.
 //! At the shortest pace, that would cap the rate of a fast network. So a block may also hold what the network has
-//! lately committed in 40 ms, which is about three times as much as it needs to keep up.
+//! lately committed in 40 ms, or in three times the least pace if that is longer. That is about three times as
+//! much as it needs to keep up. With no more than the pace, the rate could never raise the limit.
 //!
 //! Validators that are short of CPU can take longer to verify a full block than the view timeout allows. The
 //! view fails, the next leader proposes the same backlog, and the work spent on abandoned blocks slows them
@@ -17,8 +18,9 @@ use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 
 const FULL: usize = 512 << 10;
 const SMALLEST: usize = 16 << 10;
-/// A block may hold as much as is committed in this time.
+/// A block may hold as much as is committed in this time, or between so many blocks.
 const SPAN: Duration = Duration::from_millis(40);
+const PACES_IN_A_SPAN: u32 = 3;
 /// The time constant of the moving average of the rate.
 const MEMORY: Duration = Duration::from_millis(320);
 /// About the weight of a request for one transfer. Longer requests cost less for each byte.
@@ -34,19 +36,25 @@ pub struct BlockSizeLimit {
     /// Entries committed in each second, as of `measured_at`.
     rate: f64,
     measured_at: Time,
+    span: Duration,
 }
 
 impl Default for BlockSizeLimit {
     fn default() -> Self {
-        Self { bytes: FULL, rate: 0.0, measured_at: Time(0) }
+        Self { bytes: FULL, rate: 0.0, measured_at: Time(0), span: SPAN }
     }
 }
 
 impl BlockSizeLimit {
     /// The limit in bytes.
     pub fn bytes(self) -> usize {
-        let by_rate = (self.rate * SPAN.as_secs_f64() * BYTES_PER_ENTRY) as usize;
+        let by_rate = self.committed_in(self.span);
         if self.bytes < FULL { self.bytes } else { by_rate.clamp(FULL, MAX_PAYLOAD_BYTES) }
+    }
+
+    /// The weight of the requests that have lately been committed in so long.
+    pub fn committed_in(self, span: Duration) -> usize {
+        (self.rate * span.as_secs_f64() * BYTES_PER_ENTRY) as usize
     }
 
     /// Whether the rate has raised the limit.
@@ -76,8 +84,9 @@ impl BlockSizeLimit {
         (transfers / TRANSFERS_PER_ENTRY).max(1)
     }
 
-    /// Notes that so many entries were committed. A limit that had shrunk doubles.
-    pub fn committed(&mut self, entries: usize, now: Time) {
+    /// Notes that so many entries were committed, where blocks are at least this `pace` apart. A limit that had shrunk doubles.
+    pub fn committed(&mut self, entries: usize, pace: Duration, now: Time) {
+        self.span = if std::env::var("NOSPAN").is_ok() { SPAN } else { SPAN.max(PACES_IN_A_SPAN * pace) };
         self.bytes = (2 * self.bytes).min(FULL);
         // These entries took the time since the last commit, so a large commit after a stall shows no high rate.
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);
@@ -89,10 +98,12 @@ impl BlockSizeLimit {
 mod tests {
     use super::*;
 
+    const PACE: Duration = Duration::from_millis(10);
+
     /// The limit after five seconds in which so many entries were committed every 10 ms.
     fn settled(entries: usize) -> BlockSizeLimit {
         let mut limit = BlockSizeLimit::default();
-        (0..500).for_each(|step| limit.committed(entries, Time(step * 10_000)));
+        (0..500).for_each(|step| limit.committed(entries, PACE, Time(step * 10_000)));
         limit
     }
 
@@ -108,10 +119,19 @@ mod tests {
     }
 
     #[test]
+    fn full_blocks_raise_the_limit_however_far_apart_they_must_be() {
+        let (mut limit, pace) = (BlockSizeLimit::default(), Duration::from_millis(80));
+        for block in 0..12 {
+            limit.committed(limit.bytes() / BYTES_PER_ENTRY as usize, pace, Time(0) + block * pace);
+        }
+        assert_eq!(limit.bytes(), MAX_PAYLOAD_BYTES);
+    }
+
+    #[test]
     fn a_failed_view_or_a_stall_takes_the_growth_back() {
         let (mut failed, mut stalled) = (settled(3_000), settled(3_000));
         failed.abandoned();
-        stalled.committed(50_000, Time(8_000_000));
+        stalled.committed(50_000, PACE, Time(8_000_000));
         assert_eq!([failed.bytes(), stalled.bytes()], [FULL / 2, FULL]);
     }
 }

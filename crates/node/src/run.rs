@@ -206,10 +206,14 @@ fn run_once<M: Machine>(
     peer_runtime.spawn(resign(signalled, inbox.clone(), metrics.clone()));
     let verifier = config.batch_verifier();
     tracing::info!(?verifier, "chose the verifier for batches of requests");
+    let trust_file = Arc::new(TrustSaver::new({
+        let home = home.clone();
+        move |trust: &Trust| home.save_trust(trust)
+    }));
     let threads = Threads::start(
         config.cores(),
         verifier,
-        store.clone(),
+        (store.clone(), trust_file.clone()),
         inbox.clone(),
         contention,
         dispatcher.stalls.clone(),
@@ -219,10 +223,6 @@ fn run_once<M: Machine>(
         (config.peer_listen, config.api_listen, config.admin_listen.map(tracing::field::display));
     tracing::info!(%key, %network, epoch = epoch.0, position = position.0, %peer, %api, admin, "started");
 
-    let trust_file = TrustSaver::new({
-        let home = home.clone();
-        move |trust: &Trust| home.save_trust(trust)
-    });
     let outcome = Driver { trust_file, clock, inbox, peers, cosigner, threads, metrics, dispatcher, replies }
         .run(machine);
     let outcome = match outcome {

@@ -45,17 +45,19 @@ pub(crate) const WAITING_PEER_REQUESTS: usize = 16 << 10;
 pub(crate) const CHECKPOINT_CLAIMS: usize = 4 << 10;
 /// The most blocks that are sent for one request.
 pub(crate) const FETCH_BLOCKS: u64 = 64;
-/// The rate at which blocks are served, to all peers together.
+/// The least rate at which blocks are served, to all peers together. It rises with that of the log.
 pub(crate) const SERVED_BLOCKS_MIB_PER_SECOND: u32 = 16;
 /// Verified QCs that are remembered, so that each is verified once.
 pub(crate) const KNOWN_QCS: usize = 32;
 /// Messages of the next epoch that are kept for it, from each peer, and their bytes in all.
 pub(crate) const EARLY_MESSAGES: usize = 16;
 pub(crate) const EARLY_BYTES: usize = 16 << 20;
-/// Payloads that are carried over into the next epoch, and the weight of their requests in all. They go ahead of the first
-/// leader's fair queue, so this is also all that the last leader can make it propose.
+/// Payloads that are carried over into the next epoch, and the weight of their requests in all. On a fast network that is as much
+/// as it commits in the span of a handover. They go ahead of the first leader's fair queue, so this is also all that the last
+/// leader can make it propose.
 pub(crate) const CARRIED_PAYLOADS: usize = WINDOW as usize;
 pub(crate) const CARRIED_BYTES: usize = 4 << 20;
+pub(crate) const CARRIED_SPAN: Duration = Duration::from_millis(200);
 
 /// Reads that are with the disk at once. The rest wait their turns.
 pub(crate) const DISK_READS: usize = 512;

@@ -3,6 +3,9 @@
 //! Two copies of a node share one cosigner, which may restart at any time. `stamps.rs` covers the choice of record, so here a
 //! start takes the cosigner's. A copy that lags repeats the other's requests, which is all that a retry or a replay can do. A
 //! leader goes on after a refused fence, as one does that has several in flight.
+//!
+//! The last view is the first of the next epoch. Its leader may open that term ahead, with the save that signs the checkpoint. The
+//! record then names no proposal, and the signed checkpoint stands for one.
 
 use crate::explore::{Move, Rules};
 
@@ -28,6 +31,10 @@ pub enum Flaw {
     RetryByHeight,
     /// A new life may begin the view in which its record has a proposal.
     NewLifeProposesAgain,
+    /// A new life may begin the next epoch's first view, although its record has signed the checkpoint.
+    NewLifeIgnoresClose,
+    /// The next epoch's record says nothing of a term that was opened ahead.
+    NextEpochForgetsTerm,
     /// A start leaves the term open. That is harmless, since the new life proposes nothing in that view.
     NewLifeKeepsTerm,
 }
@@ -58,6 +65,7 @@ pub struct State {
     stamp: u8,
     proposed_in: usize,
     carried: Option<Proposal>,
+    has_signed_close: bool,
     /// In the cosigner's memory: the last proposal of the open term.
     term: Option<Proposal>,
     released: [[Option<bool>; HEIGHTS]; VIEWS],
@@ -83,7 +91,7 @@ impl Fences {
     fn saved(&self, state: State, node: Node, carried: Option<Proposal>) -> Option<(Node, State)> {
         let stamp = node.stamp + 1;
         let proposed_in = carried.map_or(node.proposed_in, |proposal| proposal.view);
-        let next = State { stamp, proposed_in, carried, ..state };
+        let next = State { stamp, proposed_in, carried, has_signed_close: false, ..state };
         let is_retry = next == state;
         if state.stamp > node.stamp && !is_retry {
             return None;
@@ -93,6 +101,18 @@ impl Fences {
         let next = State { term: opened.or(state.term), ..next };
         let after = Node { stamp, proposed_in, term: carried.or(node.term) };
         Some((after, carried.map_or(next, |proposal| next.releasing(proposal))))
+    }
+
+    /// The same for the save that signs the checkpoint, and opens the last view's term on a block that is never released.
+    fn closed(&self, state: State, node: Node) -> Option<(Node, State)> {
+        let root = Proposal { view: VIEWS, height: 0, block: false };
+        let (stamp, proposed_in) = (node.stamp + 1, node.proposed_in);
+        let next = State { stamp, proposed_in, carried: Some(root), has_signed_close: true, ..state };
+        let is_retry = next == state;
+        let term = if is_retry { state.term } else { Some(root) };
+        let proposed_in = if self.has(Flaw::NextEpochForgetsTerm) { proposed_in } else { VIEWS };
+        (state.stamp <= node.stamp || is_retry)
+            .then_some((Node { stamp, proposed_in, term: Some(root) }, State { term, ..next }))
     }
 
     fn passes(&self, term: Option<Proposal>, fence: Proposal) -> bool {
@@ -106,6 +126,8 @@ impl Fences {
     fn steps(&self, state: State, node: Node, mut step: impl FnMut(&'static str, Option<(Node, State)>)) {
         let stamp = state.stamp + 1;
         let proposed_in = state.proposed_in.saturating_sub(usize::from(self.has(Flaw::NewLifeProposesAgain)));
+        let may_have_opened = state.has_signed_close && !self.has(Flaw::NewLifeIgnoresClose);
+        let proposed_in = if may_have_opened { VIEWS } else { proposed_in };
         let term = state.term.filter(|_| self.has(Flaw::NewLifeKeepsTerm));
         // The start's stamp is of a new life, so no batch can pass for a retry of it.
         let carried = Some(Proposal { view: 0, height: 0, block: false });
@@ -114,6 +136,9 @@ impl Fences {
             Some((Node { stamp, proposed_in, term: None }, State { stamp, carried, term, ..state })),
         );
         step("saves a vote", self.saved(state, node, None));
+        if node.proposed_in < VIEWS {
+            step("signs the checkpoint", self.closed(state, node));
+        }
         for block in [false, true] {
             for view in node.proposed_in + 1..=VIEWS {
                 step(

@@ -75,7 +75,14 @@ impl Rules for Importing {
     type State = State;
 
     fn start(&self) -> State {
-        State { old: [Old::Waiting; 2], first: None, imported: 0, is_complete: false, is_second_lost: false, has_half: false }
+        State {
+            old: [Old::Waiting; 2],
+            first: None,
+            imported: 0,
+            is_complete: false,
+            is_second_lost: false,
+            has_half: false,
+        }
     }
 
     fn moves(&self, state: &State) -> Vec<Move<State>> {
@@ -124,7 +131,9 @@ impl Rules for Importing {
         match state.first? {
             First::Order => has_paid.then_some(AGAIN),
             // A folder asks about the half first, and so never sees a call-off that the half overrules.
-            First::CallOff if state.is_second_lost => (state.is_complete && !state.has_half).then_some(DENIED),
+            First::CallOff if state.is_second_lost => {
+                (state.is_complete && !state.has_half).then_some(DENIED)
+            }
             First::CallOff => has_paid.then_some(DENIED),
             First::Names(folder) => (state.old[folder] == Old::Overtaken).then_some(MISLED),
         }

@@ -325,6 +325,8 @@ fn check_fences(cases: &mut Cases) {
         AnyTermWillDo,
         RetryByHeight,
         NewLifeProposesAgain,
+        NewLifeIgnoresClose,
+        NextEpochForgetsTerm,
     ] {
         cases.check(&format!("fences/{flaw:?}"), Fences(Some(flaw)), Some(EQUIVOCATION));
     }
@@ -518,9 +520,14 @@ fn check_outboxes(cases: &mut Cases) {
 fn check_importing(cases: &mut Cases) {
     use importing::{AGAIN, DENIED, Flaw::*, Importing, MISLED};
     cases.check("importing", Importing(None), None);
-    for (flaw, failure) in
-        [(NoWait, AGAIN), (WaitingIsLeft, AGAIN), (WaitingIsNamed, MISLED), (CallOffFirst, DENIED), (HalvesLast, AGAIN), (HalfNotAsked, AGAIN)]
-    {
+    for (flaw, failure) in [
+        (NoWait, AGAIN),
+        (WaitingIsLeft, AGAIN),
+        (WaitingIsNamed, MISLED),
+        (CallOffFirst, DENIED),
+        (HalvesLast, AGAIN),
+        (HalfNotAsked, AGAIN),
+    ] {
         cases.check(&format!("importing/{flaw:?}"), Importing(Some(flaw)), Some(failure));
     }
 }

@@ -16,6 +16,7 @@ pub const OPENING_BALANCE: u64 = 1_000;
 fn scripted_term() -> u32 {
     if std::env::var_os("EPOCHAL_STAY").is_some() { DEFAULT_TERM_SECONDS } else { 0 }
 }
+const WITHIN_A_BANK: Duration = Duration::from_micros(100);
 
 /// All that is fixed before a run begins.
 #[derive(Clone, Debug)]
@@ -50,6 +51,8 @@ pub struct Plan {
     pub store: Options,
     /// What happens to messages while no fault is being injected.
     pub link_faults: LinkFaults,
+    /// One way between a node and its cosigner. It is constant, so the link keeps its order.
+    pub cosigner_delay: Duration,
     /// The mean time of one batch on a disk.
     pub disk: Duration,
     /// The mean time of one job.
@@ -95,6 +98,7 @@ impl Plan {
             },
             store: Options { cache_bytes: 1 << 20, segment_bytes: 64 << 10, ..Options::default() },
             link_faults: LinkFaults::delay_only(ms(2)),
+            cosigner_delay: WITHIN_A_BANK,
             disk: ms(1),
             job: Duration::from_micros(200),
             execution: Duration::from_micros(50),
@@ -161,6 +165,7 @@ impl Plan {
             link_faults: LinkFaults::delay_only(Duration::from_micros(
                 rng.one_of([500, 3_000, 10_000, 20_000]),
             )),
+            cosigner_delay: WITHIN_A_BANK,
             disk: Duration::from_micros(rng.one_of([200, 2_000, 8_000])),
             job: Duration::from_micros(rng.one_of([100, 1_000, 4_000])),
             execution: Duration::from_micros(Rng::new(seed, "execution").one_of([20, 200, 1_000])),

@@ -29,6 +29,8 @@ pub enum Session {
 pub(crate) struct Draft {
     pub signed: Signed,
     pub message: Option<BlsMessage>,
+    /// The term that its save opens, in which proposals then need only a fence.
+    pub term: Option<Fence>,
 }
 
 /// What the safety rules must act on.
@@ -104,6 +106,8 @@ pub(crate) struct Client {
     saving: Option<Saving>,
     /// Requests other than a save, each with the proposal that it is to release, if it is a fence.
     others: Vec<(Asked, Option<Proposal>)>,
+    /// The term that this session has last asked the cosigner to open.
+    term: Option<Fence>,
     /// The latest pledge that is known to be on the node's own disk.
     recorded: u64,
     /// A running hash of all checks and of the peers' challenges. A snapshot repeats any nonce that the node makes alone.
@@ -132,6 +136,7 @@ impl Client {
             queued: Vec::new(),
             saving: None,
             others: Vec::new(),
+            term: None,
             recorded: 0,
             nonce: Hash::ZERO,
         };
@@ -170,8 +175,13 @@ impl Client {
         &self.held
     }
 
+    pub fn term(&self) -> Option<Fence> {
+        self.term
+    }
+
     /// Drops all that was not released, and reads the cosigner's record.
     fn reopen(&mut self) {
+        self.term = None;
         (self.phase, self.saving, self.queued, self.others) = (Phase::Reading, None, Vec::new(), Vec::new());
         if self.pairing.is_some() {
             self.others.push((Asked::new(Request::Read), None));
@@ -259,10 +269,8 @@ impl Client {
             SigningRecord { stamp: follows.next(), last_close, ..self.held.clone() }
         } else {
             let messages = drafts.iter().filter_map(|draft| draft.message.clone()).collect();
-            let term = drafts.iter().rev().find_map(|draft| match &draft.signed {
-                Signed::Proposal(proposal) => Some(Fence::of(&proposal.header)),
-                _ => None,
-            });
+            let term = drafts.iter().rev().find_map(|draft| draft.term);
+            self.term = term.or(self.term);
             let key = own.signer.expect("the record names the key that has signed");
             batch = Some(Batch { key, epoch: own.epoch, messages, term });
             self.stamp = follows.next();
@@ -277,11 +285,14 @@ impl Client {
         vouches_for_log
     }
 
-    /// The requests that are to be sent now.
+    /// The requests that are to be sent now. The cosigner answers a fence at once, so none is sent until both disks have its term.
     pub fn take_requests(&mut self) -> Vec<Request> {
+        let mut unreleased = self.queued.iter().chain(self.saving.iter().flat_map(|saving| &saving.drafts));
+        let is_opening_term = unreleased.any(|draft| draft.term.is_some());
+        let others = self.others.iter_mut().filter(|(_, fenced)| fenced.is_none() || !is_opening_term);
         let is_due = |saving: &&mut Saving| saving.shares.is_none() && saving.sent_after <= self.recorded;
         let save = self.saving.as_mut().filter(is_due).map(|saving| &mut saving.asked);
-        self.others.iter_mut().map(|(asked, _)| asked).chain(save).filter_map(Asked::take_unsent).collect()
+        others.map(|(asked, _)| asked).chain(save).filter_map(Asked::take_unsent).collect()
     }
 
     /// What was sent may have been lost, or may not have been looked at. A cosigner that was foreign may have been replaced,

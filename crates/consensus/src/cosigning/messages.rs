@@ -76,7 +76,8 @@ pub struct Batch {
     pub epoch: Epoch,
     /// The votes, timeouts and checkpoints, which the cosigner's half signs too.
     pub messages: Vec<BlsMessage>,
-    /// The latest of the batch's proposals, each of which is the first of its view.
+    /// The latest of the batch's proposals, each of which is the first of its view. Or else the checkpoint that the batch signs, as
+    /// the root of the next epoch's first view.
     pub term: Option<Fence>,
 }
 

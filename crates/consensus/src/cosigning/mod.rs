@@ -14,7 +14,9 @@
 //!    cosigner's on a tie. It syncs a new life number, and saves the chosen record under it, following the stamp that it read.
 //! 5. **A key signs in an epoch** only if it has not signed there or later, or if the chosen record is of that key and epoch.
 //! 6. **A leader's later proposals** skip both disks. The cosigner allows one for each height, in the view whose first
-//!    proposal it has taken since its own start.
+//!    proposal it has taken since its own start. Several may be on their way at once.
+//! 7. **An epoch's first leader** opens its term with the batch that signs the checkpoint, so that even its first proposal skips the
+//!    disks. A new life that finds the checkpoint signed therefore proposes nothing in that view.
 //!
 //! While the cosigner's disk is sound it takes one successor of each stamp, so all released signatures lie on one line of
 //! records, however many copies of the node run. If the cosigner alone goes back, the node's record is the newer, and wins.

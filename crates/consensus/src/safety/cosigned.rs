@@ -2,17 +2,20 @@
 //! record that they agree on allows to sign.
 
 use epochal_protocol::{
-    BareTimeout, BlsMessage, BlsSignature, Epoch, Height, KeyOffer, PublicKey, Qc, QuorumSignature, Rank,
-    SeededRng, Tc, VotingKey, VotingSecret,
+    BareTimeout, BlsMessage, BlsSignature, Checkpoint, Epoch, Height, KeyOffer, PublicKey, Qc,
+    QuorumSignature, Rank, SeededRng, Tc, View, VotingKey, VotingSecret,
 };
 
 use super::clearance::{Clearance, Settled};
 use super::{Answering, Safety};
 use crate::cosigning::client::{Draft, Outcome, Pledges};
 use crate::cosigning::offline::{ask, split_key};
-use crate::cosigning::{Answer, Error, Half, Request, Session};
+use crate::cosigning::{Answer, Error, Fence, Half, Request, Session};
 use crate::signing_record::{CloseSignature, LastSigned};
 use crate::{Pledge, Recorded, Signed, SigningRecord, Standby, ViewCertificate};
+
+/// From this protocol version, an epoch's first leader opens its term with its signature on the checkpoint.
+const TERM_AHEAD_FROM_VERSION: u32 = 4;
 
 /// What has come of an answer or of a write.
 #[derive(Debug, Default)]
@@ -81,16 +84,7 @@ impl Safety {
         let mut progress = Progress::default();
         match outcome {
             None => {}
-            Some(Outcome::Released(released)) => {
-                for signed in &released {
-                    if let Signed::Proposal(proposal) = signed
-                        && proposal.header.epoch == self.committee.epoch()
-                    {
-                        self.released_proposal = Some(proposal.header.rank());
-                    }
-                }
-                progress.released = released;
-            }
+            Some(Outcome::Released(released)) => progress.released = released,
             Some(Outcome::Masks(masks)) => {
                 self.keyring.take_masks(&masks);
                 // A key may be on the disk in another form than the protocol version now calls for.
@@ -115,7 +109,7 @@ impl Safety {
         self.clearance = Some(Clearance { signed_in, ahead: Some(chosen) });
         // Whatever this epoch's record held that the chosen one lacks was never released.
         (self.last_signed, self.signer) = (LastSigned::default(), None);
-        (self.released_proposal, self.has_signed_checkpoint) = (None, false);
+        (self.has_inherited_close, self.has_signed_checkpoint) = (false, false);
         self.answering.iter_mut().for_each(Answering::ask_again);
         self.reach_record();
     }
@@ -131,9 +125,14 @@ impl Safety {
 
     /// Goes on from a record, if it is of this epoch.
     pub(super) fn take_up(&mut self, record: SigningRecord) {
+        let has_signed_close = record.last_signed.checkpoint.is_some();
+        if has_signed_close && record.epoch.next() == self.committee.epoch() {
+            self.give_up_first_view();
+        }
         if record.epoch != self.committee.epoch() {
             return;
         }
+        self.has_inherited_close = has_signed_close;
         if record.began == self.committee.checkpoint() {
             (self.last_signed, self.signer) = (record.last_signed, record.signer);
             // Only a view's first proposal is sure to be on disk.
@@ -148,6 +147,25 @@ impl Safety {
             self.last_signed.timeout =
                 record.last_signed.timeout.map(|timeout| BareTimeout { seat, ..timeout });
             self.signer = record.signer;
+        }
+    }
+
+    /// The term that this node may open ahead for the epoch after this checkpoint, if it has the key of the first leader. The
+    /// release before version 4 would not know to give that view up.
+    pub(super) fn term_after(&self, checkpoint: &Checkpoint) -> Option<Fence> {
+        let (epoch, view) = (checkpoint.epoch().next(), View(1));
+        let leads = self.keyring.secret(&checkpoint.next_leader(view)?.voting_key).is_some();
+        (leads && checkpoint.next_version >= TERM_AHEAD_FROM_VERSION).then(|| Fence {
+            epoch,
+            view,
+            block: checkpoint.root(),
+        })
+    }
+
+    /// An earlier life has signed the checkpoint that began this epoch, and may have proposed in its first view with no record.
+    pub(super) fn give_up_first_view(&mut self) {
+        if let Some(Fence { view, .. }) = self.term_after(&self.checkpoint().checkpoint) {
+            self.last_signed.proposal = Some(Rank { view, height: Height(u64::MAX) });
         }
     }
 
@@ -196,8 +214,13 @@ impl Safety {
 
     /// Queues a signature by `key`, of which the record must already know.
     pub(super) fn draft(&mut self, key: VotingKey, signed: Signed, message: Option<BlsMessage>) {
+        self.draft_opening(key, Draft { signed, message, term: None });
+    }
+
+    /// The same for one that may open a term.
+    pub(super) fn draft_opening(&mut self, key: VotingKey, draft: Draft) {
         self.signer = Some(key);
-        self.client.push(Draft { signed, message });
+        self.client.push(draft);
     }
 
     /// Saves the record on the node's own disk. That releases no vote, and needs no cosigner.

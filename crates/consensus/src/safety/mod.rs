@@ -15,8 +15,8 @@ use epochal_protocol::{
 
 use self::clearance::{Clearance, Settled};
 pub use self::cosigned::Progress;
-use crate::cosigning::client::Client;
-use crate::cosigning::{Pairing, Session};
+use crate::cosigning::client::{Client, Draft};
+use crate::cosigning::{Fence, Pairing, Session};
 use crate::signing_record::LastSigned;
 use crate::{BlockNode, BlockTree, Keyring, Pledge, Signed, SigningRecord, ViewCertificate};
 
@@ -78,8 +78,8 @@ pub struct Safety {
     confirmed: Rank,
     /// The key whose signatures `last_signed` covers, once it has signed in this epoch.
     signer: Option<VotingKey>,
-    /// The latest proposal that has been released in this session.
-    released_proposal: Option<Rank>,
+    /// Whether an earlier session had signed the checkpoint that ends the epoch.
+    has_inherited_close: bool,
     /// Whether this session has signed the checkpoint that ends the epoch.
     has_signed_checkpoint: bool,
     answering: Option<Answering>,
@@ -147,12 +147,18 @@ impl Safety {
         }
         let client =
             std::mem::replace(&mut self.client, Client::new(None, &SigningRecord::before_any_epoch()));
+        let has_inherited_close = self.has_inherited_close;
         *self = Self {
             clearance: self.clearance.take(),
             settled: std::mem::take(&mut self.settled),
             pledges: self.pledges,
             ..Self::begin(committee, self.node_key, self.keyring.clone(), client)
         };
+        if has_inherited_close {
+            self.give_up_first_view();
+        } else if let Some(term) = self.client.term().filter(|term| term.epoch == self.committee.epoch()) {
+            self.last_signed.proposal = Some(Rank { view: term.view, height: term.block.height });
+        }
         self.reach_record();
     }
 
@@ -202,7 +208,7 @@ impl Safety {
             last_signed,
             confirmed: Rank::default(),
             signer: None,
-            released_proposal: None,
+            has_inherited_close: false,
             has_signed_checkpoint: false,
             answering: None,
             client,
@@ -317,20 +323,24 @@ impl Safety {
         })
     }
 
-    /// Signs a block as leader. A leader signs at most one block at each height of its view, and each only when the one
-    /// before has been released.
+    /// Signs a block as leader. A leader signs at most one block at each height of its view, and they are released in order.
     ///
     /// Only the first waits for the disks (rule 5). After a restart, its record forbids proposing in the whole view.
     pub fn propose(&mut self, header: Header) -> Result<(), SafetyError> {
         self.is_open(&header)?;
         unless(self.last_signed.proposal < Some(header.rank()), SafetyError::AlreadySigned)?;
         let before = self.last_signed.proposal.filter(|rank| rank.view == header.view);
-        unless(before.is_none() || before == self.released_proposal, SafetyError::AlreadySigned)?;
         let key = self.signing_key()?.1;
         self.last_signed.proposal = Some(header.rank());
         let proposal = Proposal::sign(self.committee.network(), header, &key);
         match before {
-            None => self.draft(key.public(), Signed::Proposal(proposal), None),
+            None => {
+                let term = Some(Fence::of(&proposal.header));
+                self.draft_opening(
+                    key.public(),
+                    Draft { signed: Signed::Proposal(proposal), message: None, term },
+                )
+            }
             Some(_) => self.client.fence(proposal),
         }
         Ok(())
@@ -348,7 +358,7 @@ impl Safety {
     }
 
     /// Signs the checkpoint that ends this epoch, once in each session, and refuses a different one afterwards. The caller must
-    /// have seen the closing entry committed.
+    /// have seen the closing entry committed. If this node leads the next epoch's first view, that term is opened too.
     pub fn sign_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<(), SafetyError> {
         unless(!self.has_signed_checkpoint, SafetyError::AlreadySigned)?;
         let key = self.signing_key()?.1;
@@ -360,11 +370,11 @@ impl Safety {
         )?;
         let message = checkpoint.message(&self.committee);
         (self.last_signed.checkpoint, self.has_signed_checkpoint) = (Some(digest), true);
-        self.draft(
-            key.public(),
-            Signed::Checkpoint { epoch, digest, share: key.share(&message) },
-            Some(message),
-        );
+        let signed = Signed::Checkpoint { epoch, digest, share: key.share(&message) };
+        let term = self
+            .term_after(checkpoint)
+            .filter(|_| !self.has_inherited_close && std::env::var("NOAHEAD").is_err());
+        self.draft_opening(key.public(), Draft { signed, message: Some(message), term });
         Ok(())
     }
 

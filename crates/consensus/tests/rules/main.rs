@@ -3,6 +3,7 @@
 mod confirming;
 mod cosigner_limits;
 mod cosigning;
+mod first_view;
 mod keys;
 mod old_records;
 mod pacing;

@@ -180,11 +180,6 @@ fn blocks_that_followed_the_recorded_one_have_no_rivals_after_a_restart() {
     let first = stage.header(1, stage.block_tree.root(), &stage.root());
     let [second, rival] = [(); 2].map(|()| stage.header(1, first.reference(), &stage.root()));
     stage.safety.propose(first).unwrap();
-    assert_eq!(
-        stage.safety.propose(second.clone()),
-        Err(SafetyError::AlreadySigned),
-        "the first is not released"
-    );
     assert!(matches!(stage.settle()[..], [Signed::Proposal(_)]));
     stage.safety.propose(second).unwrap();
     assert!(matches!(stage.settle()[..], [Signed::Proposal(_)]));
@@ -193,6 +188,27 @@ fn blocks_that_followed_the_recorded_one_have_no_rivals_after_a_restart() {
     stage.restart();
     assert_eq!(stage.safety.propose(rival), Err(SafetyError::AlreadySigned));
     assert!(stage.safety.has_lost_term());
+}
+
+#[test]
+fn later_proposals_wait_for_the_first_ones_record_and_then_go_to_the_cosigner_together() {
+    let mut stage = Stage::new();
+    let mut parent = stage.block_tree.root();
+    for _ in 0..3 {
+        let header = stage.header(1, parent, &stage.root());
+        parent = header.reference();
+        stage.safety.propose(header).unwrap();
+    }
+    let pledge = stage.safety.take_pledge().unwrap();
+    let ask = |stage: &mut Stage| {
+        let answers = stage.safety.take_requests().into_iter().flat_map(|it| stage.cosigner.exchange(&it));
+        Vec::from_iter(answers.map(|answer| stage.safety.on_cosigned(answer).unwrap().released.len()))
+    };
+    assert_eq!(ask(&mut stage), [0], "only the save is sent, and the node's own disk lacks it");
+    assert_eq!(ask(&mut stage), []);
+    let Signed::Recorded(recorded) = stage.persist(pledge) else { panic!("no proof of the write") };
+    assert_eq!(stage.safety.on_recorded(recorded).released.len(), 1);
+    assert_eq!(ask(&mut stage), [1, 1]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Instant;
 use epochal_flow::Flow;
 use epochal_protocol::{PublicKey, Time};
 use epochal_replica::streams::{TrafficClass, Unpaid};
-use epochal_replica::{Action, Event, Milestone, Replica, Task};
+use epochal_replica::{Action, Event, Lane, Milestone, Replica, Task};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::cosigner::link::Link;
@@ -73,7 +73,7 @@ impl Machine for Replica {
 /// Owns the replica's inputs, and the handles through which its actions are carried out.
 pub struct Driver {
     /// Where the node's trust is saved.
-    pub trust_file: TrustSaver,
+    pub trust_file: Arc<TrustSaver>,
     /// The replica's time.
     pub clock: Clock,
     /// Events for the replica.
@@ -186,7 +186,13 @@ impl Driver {
                 Action::Conflict(conflict) => halt = Some(Error::Conflict(conflict)),
             }
         }
-        self.trust_file.save(trust, now);
+        let is_for_log_lane = trust.as_ref().is_none_or(|trust| {
+            trust.conflict().is_none() && tasks.iter().any(|task| task.lane() == Lane::Log)
+        });
+        trust.into_iter().for_each(|trust| self.trust_file.set(trust));
+        if !is_for_log_lane || self.trust_file.is_retry_due() {
+            self.trust_file.save();
+        }
         self.threads.store(tasks);
         self.threads.execute(commands);
         for (thread, replies) in self.replies.iter().zip(replies).filter(|(_, replies)| !replies.is_empty()) {

@@ -22,6 +22,7 @@ use crate::runtime::contention::Contention;
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::queue::Queue;
 use crate::runtime::scrub_pace::ScrubPace;
+use crate::runtime::trust_saver::TrustSaver;
 use crate::runtime::turns::Turns;
 use crate::runtime::waiters::credential_of;
 use crate::telemetry::stalls::Stalls;
@@ -54,7 +55,7 @@ impl Threads {
     pub fn start(
         workers: usize,
         verifier: BatchVerifier,
-        store: Arc<Store>,
+        (store, trust_file): (Arc<Store>, Arc<TrustSaver>),
         inbox: Inbox,
         contention: Arc<Contention>,
         stalls: Arc<Stalls>,
@@ -109,7 +110,10 @@ impl Threads {
         for lane in [Lane::Log, Lane::Read, Lane::Background] {
             let (store, tasks) = (store.clone(), threads.lanes.entry(lane).or_default().clone());
             let (name, stalls) = (format!("{lane:?}").to_lowercase(), threads.stalls.clone());
-            threads.spawn(name, move |inbox| run_lane(&store, lane, &tasks, &stalls, inbox))?;
+            let trust_file = (lane == Lane::Log).then(|| trust_file.clone());
+            threads.spawn(name, move |inbox| {
+                run_lane(&store, trust_file.as_deref(), lane, &tasks, &stalls, inbox)
+            })?;
         }
         for _ in 0..limits::CLIENT_READERS {
             let (store, reads, stalls) =
@@ -246,7 +250,14 @@ fn run_executor(inputs: &Queue<ExecutorInput>, fetches: &Queue<Fetch>, inbox: &I
     }
 }
 
-fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, stalls: &Stalls, inbox: &Inbox) -> Result<()> {
+fn run_lane(
+    store: &Store,
+    trust_file: Option<&TrustSaver>,
+    lane: Lane,
+    tasks: &Queue<Task>,
+    stalls: &Stalls,
+    inbox: &Inbox,
+) -> Result<()> {
     loop {
         let batch = tasks.take_all((lane == Lane::Background).then(|| Instant::now() + limits::UPKEEP));
         if batch.is_empty() && tasks.is_closed() {
@@ -257,6 +268,7 @@ fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, stalls: &Stalls, inb
             stalls.on_progress(lane);
             inbox.push(Input::Event(Event::TaskDone(task_result)));
         };
+        trust_file.into_iter().for_each(TrustSaver::save);
         store.run(lane, batch, report).map_err(Error::DiskFailed)?;
         stalls.on_idle(lane);
     }

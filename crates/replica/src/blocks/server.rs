@@ -141,6 +141,10 @@ impl BlockServer {
         }
     }
 
+    pub fn set_rate(&mut self, mib_per_second: u32) {
+        self.queue.limiter.set_rate(mib_per_second);
+    }
+
     /// Whether a seat has lately been sent, at its own request, any of the `count` blocks that end with `newest`.
     pub fn has_sent(&self, peer: &PublicKey, newest: BlockRef, count: u64) -> bool {
         let is_among = |sent: &BlockRef| {

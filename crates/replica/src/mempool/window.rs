@@ -4,7 +4,8 @@
 //! grows while the leader keeps up, and otherwise leaves a queue there of about that length, as BBR's does (Cardwell
 //! et al., 2016). There is no slow start. Until its queue is seen to stand, a node may also use its part of a
 //! budget for the whole network, and its part is what it has of the recent blocks. One busy node in an idle network
-//! thus has all of it after one block, and all the parts together never exceed it.
+//! thus has all of it after one block, and all the parts together never exceed it. A surge beyond that budget is
+//! followed by a window of twice what was placed, which more than doubles with each placing.
 //!
 //! Amounts are in units of credit, of which a transfer takes one.
 
@@ -18,6 +19,8 @@ const BUDGET: usize = 32 << 10;
 /// The QC latency at which all of that is needed. The budget is a bandwidth-delay product, so a nearer committee gets less,
 /// down to an eighth. Any more would only queue, in blocks that no light request can pass.
 const DISTANT: Duration = Duration::from_millis(100);
+/// Until its queue stands, a node may have this many times what it has had placed, as in BBR's startup.
+const STARTUP_GAIN: usize = 2;
 /// The least window, and the shortest queue that counts as a backlog.
 const FLOOR: usize = 512;
 /// How much longer the horizon is than the two QC latencies that a placing may take.
@@ -78,7 +81,11 @@ impl Window {
         } else if scale(BUDGET) < BUDGET {
             equal_part
         } else {
-            (budget * own).checked_div(total).unwrap_or(0).max(equal_part)
+            (budget * own)
+                .checked_div(total)
+                .unwrap_or(0)
+                .max(equal_part)
+                .max(if std::env::var("NOGAIN").is_ok() { 0 } else { STARTUP_GAIN * own })
         };
         scale(own.max(assumed))
     }

@@ -22,10 +22,11 @@ pub(crate) struct Carryover {
 
 impl Carryover {
     /// Takes a block that has just been executed, and whether the epoch `is_closed` on its branch. If it is not, and the
-    /// block carries a QC of this epoch, then the close was abandoned or the next epoch is under way.
-    pub fn on_executed(&mut self, block: &Block, is_closed: bool) {
+    /// block carries a QC of this epoch, then the close was abandoned or the next epoch is under way. There is `room` for so
+    /// much weight in all.
+    pub fn on_executed(&mut self, block: &Block, is_closed: bool, room: usize) {
         if is_closed {
-            self.keep(block.header(), &block.payload);
+            self.keep(block.header(), &block.payload, room);
         } else if block.header().justify.vote_data.view > View(0) {
             *self = Self::default();
         }
@@ -33,10 +34,9 @@ impl Carryover {
 
     /// Keeps the payload of a valid block that closes the epoch, or follows the one that does. The oldest requests have
     /// waited longest, so it is the later payloads that are left out when there is no room.
-    fn keep(&mut self, header: &Header, payload: &Payload) {
+    fn keep(&mut self, header: &Header, payload: &Payload, room: usize) {
         let weight: usize = payload.requests().iter().map(Request::weight).sum();
-        let has_room =
-            self.payloads.len() < limits::CARRIED_PAYLOADS && self.weight + weight <= limits::CARRIED_BYTES;
+        let has_room = self.payloads.len() < limits::CARRIED_PAYLOADS && self.weight + weight <= room;
         if weight > 0 && has_room && !self.holds(header.payload_hash) {
             self.payloads.push((header.payload_hash, payload.clone()));
             self.weight += weight;
@@ -78,7 +78,7 @@ mod tests {
     fn a_payload_is_found_only_by_a_header_that_states_both_its_hash_and_its_length() {
         let (mut fixture, mut carryover) = (Fixture::new(), Carryover::default());
         let [kept, again, other] = [0, 0, 1].map(|client| block(&mut fixture, client, 2, 1));
-        carryover.keep(kept.header(), &kept.payload);
+        carryover.keep(kept.header(), &kept.payload, limits::CARRIED_BYTES);
         assert_eq!(carryover.get(again.header()), Some(&kept.payload));
         assert_eq!(carryover.get(other.header()), None);
         assert_eq!(carryover.get(&Header { payload_len: 1, ..again.header().clone() }), None);
@@ -89,9 +89,11 @@ mod tests {
         let (mut fixture, mut carryover) = (Fixture::new(), Carryover::default());
         let blocks =
             [(0, 2), (0, 2), (1, 0), (2, 2), (3, 2)].map(|(client, n)| block(&mut fixture, client, n, 1));
-        blocks[..4].iter().for_each(|block| carryover.keep(block.header(), &block.payload));
+        blocks[..4]
+            .iter()
+            .for_each(|block| carryover.keep(block.header(), &block.payload, limits::CARRIED_BYTES));
         assert!(carryover.take_new().eq([&blocks[0].payload, &blocks[3].payload]));
-        carryover.keep(blocks[4].header(), &blocks[4].payload);
+        carryover.keep(blocks[4].header(), &blocks[4].payload, limits::CARRIED_BYTES);
         assert!(carryover.take_new().eq([&blocks[4].payload]));
     }
 
@@ -101,7 +103,7 @@ mod tests {
             let (mut fixture, mut carryover) = (Fixture::new(), Carryover::default());
             for client in 0..=expected as u8 {
                 let block = block(&mut fixture, client, requests, each);
-                carryover.keep(block.header(), &block.payload);
+                carryover.keep(block.header(), &block.payload, limits::CARRIED_BYTES);
             }
             assert_eq!(carryover.take_new().count(), expected);
         }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use epochal_consensus::{BlockSizeLimit, BlockTree, Counted, Safety, ViewCertificate};
 use epochal_ledger::Execution;
+use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 use epochal_protocol::{
     Block, BlockId, BlockRef, Checkpoint, CommitProof, Equivocation, Evidence, Height, Invalid, LedgerHead,
     MemberId, Payload, Proposal, PublicKey, Qc, Rank, Request, SeatIndex, Tc, Time, Timeout, Verified, View,
@@ -41,6 +42,7 @@ use crate::bottleneck::Limit;
 use crate::context::Context;
 use crate::execution::{ExecutorHandle, Fatal};
 use crate::job::Work;
+use crate::limits::{CARRIED_BYTES, CARRIED_SPAN};
 use crate::mempool::Leader;
 use crate::outbox::{Outbox, stage};
 use crate::peers::{Peers, Suspicion};
@@ -242,7 +244,12 @@ impl Orderer {
             let ahead = (is_full && self.builder.has_room()).then_some(Next::Ahead(slot));
             return self.builder.take(view, env.out).map(Next::Built).or(ahead);
         }
-        env.out.poll(due).then(|| slot.map_or_else(|| Next::Built(BlockBody::empty()), Next::Open))
+        // A block that can grow no more would otherwise make the pace a limit on the rate.
+        let is_largest = self.block_bytes().min(supply.ready_bytes) >= MAX_PAYLOAD_BYTES
+            && supply.has_ready
+            && std::env::var("NOBIG").is_err();
+        (is_largest || env.out.poll(due))
+            .then(|| slot.map_or_else(|| Next::Built(BlockBody::empty()), Next::Open))
     }
 
     /// Whether all that the executor has run lies on the way to `parent`.
@@ -824,7 +831,10 @@ impl Orderer {
     pub fn on_executed(&mut self, at: BlockRef, ledger_head: LedgerHead, is_closed: bool) {
         self.epoch.tree.executed(at, ledger_head);
         if let Some(node) = self.epoch.tree.get(at) {
-            self.carryover.on_executed(&node.block, is_closed);
+            // The first view of the next epoch must have room for them all, and for one more block.
+            let most = self.budget.for_term().term.saturating_sub(MAX_PAYLOAD_BYTES);
+            let room = self.block_size.committed_in(CARRIED_SPAN).min(most).max(CARRIED_BYTES);
+            self.carryover.on_executed(&node.block, is_closed, room);
         }
     }
 
@@ -859,7 +869,11 @@ impl Orderer {
             let entries = executions.iter().flat_map(|(_, execution)| &execution.entries);
             let transfers =
                 entries.map(|entry| entry.request().map_or(0, |(request, _)| request.transfer_count()));
-            self.block_size.committed(transfers.map(BlockSizeLimit::entries_for).sum(), now);
+            self.block_size.committed(
+                transfers.map(BlockSizeLimit::entries_for).sum(),
+                env.cx.least_pace(),
+                now,
+            );
         }
     }
 

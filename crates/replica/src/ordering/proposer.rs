@@ -33,6 +33,8 @@ const OPENING: Duration = MAX_ROUND_TRIP.saturating_add(Duration::from_millis(50
 const SLOW_CHECK: Duration = Duration::from_millis(750);
 /// What has ended a rest is probably a request, which should not wait behind an empty block.
 const WAKING: Duration = Duration::from_millis(25);
+/// Proposals that may be with the cosigner at once, so that the round trip to it does not set the pace.
+const MAX_UNSIGNED: usize = 4;
 
 /// Proposes blocks while this node leads.
 #[derive(Debug, Default)]
@@ -77,8 +79,16 @@ struct Term {
     is_over: bool,
     /// When we last asked for a block to be confirmed.
     confirmed_at: Time,
-    /// A block whose signature has yet to be released.
-    unsigned: Option<BlockBody>,
+    /// The blocks whose signatures have yet to be released, oldest first, and the latest whose signature has been.
+    unsigned: VecDeque<Unsigned>,
+    published: BlockRef,
+}
+
+#[derive(Debug)]
+struct Unsigned {
+    at: BlockRef,
+    body: BlockBody,
+    handover: Option<HandoverBlock>,
 }
 
 /// What the proposal queue has to offer.
@@ -165,6 +175,10 @@ impl Term {
             || (self.proposed_at.is_none() && (is_hurried || !self.base.opens_window(safety.view())))
     }
 
+    fn has_room_to_sign(&self) -> bool {
+        self.unsigned.len() < if std::env::var("NOPIPE").is_ok() { 1 } else { MAX_UNSIGNED }
+    }
+
     /// Whether another payload could take the view beyond what validators vote for. The term then ends at once.
     fn is_full(&self) -> bool {
         let budget = self.budget.with(self.earned);
@@ -237,7 +251,8 @@ impl Proposer {
             is_unjudged: true,
             is_over: false,
             confirmed_at: Time(0),
-            unsigned: None,
+            unsigned: VecDeque::new(),
+            published: base,
         });
     }
 
@@ -315,7 +330,7 @@ impl Proposer {
 
     /// When the next block is due, unless the window is full.
     pub fn next_due(&self, cx: &Context, safety: &Safety, timing: &Timing, supply: Supply) -> Option<Time> {
-        let term = self.term.as_ref().filter(|term| !term.is_over && term.unsigned.is_none())?;
+        let term = self.term.as_ref().filter(|term| !term.is_over && term.has_room_to_sign())?;
         let Some(previous) = term.proposed_at else { return Some(cx.now) };
         let high_qc = &safety.high_qc().vote_data;
         let has_own_qc = high_qc.view == safety.view();
@@ -358,7 +373,7 @@ impl Proposer {
         let reasons = [
             (term.is_full(), Limit::ViewBudget),
             (term.is_over, Limit::LeaderChange),
-            (term.unsigned.is_some(), Limit::Proposing),
+            (!term.has_room_to_sign(), Limit::Proposing),
             (self.next_due(cx, safety, timing, supply).is_none(), Limit::BlocksInFlight),
             (supply.has_ready, Limit::Pace),
             (supply.is_checking, Limit::LeaderChecks),
@@ -366,9 +381,9 @@ impl Proposer {
         Some(reasons.into_iter().find(|(applies, _)| *applies).map_or(Limit::Requests, |(_, limit)| limit))
     }
 
-    /// The parent of the next block, if that block may carry requests.
+    /// The latest published block that the next will descend from, if that one may carry requests.
     pub fn parent_for_payload(&self, cx: &Context, safety: &Safety, timing: &Timing) -> Option<BlockRef> {
-        self.term.as_ref().filter(|term| !term.next_is_empty(cx, safety, timing)).map(|term| term.tip)
+        self.term.as_ref().filter(|term| !term.next_is_empty(cx, safety, timing)).map(|term| term.published)
     }
 
     /// Signs the next block, which is [due](Self::next_due).
@@ -423,7 +438,7 @@ impl Proposer {
         term.left_empty = term.next_is_empty(cx, safety, timing);
         (term.proposed_at, term.handover) = (Some(cx.now), handover);
         (term.tip, term.tip_time, term.is_over) = (header.reference(), header.time, header.last);
-        term.unsigned = Some(body);
+        term.unsigned.push_back(Unsigned { at: term.tip, body, handover });
 
         Proposed { is_last: term.is_over, signed: safety.propose(header) }
     }
@@ -440,11 +455,15 @@ impl Proposer {
             return None;
         }
         let term = self.term.as_mut()?;
-        let BlockBody { payload, shards, relays, .. } = term.unsigned.take()?;
+        // If the cosigner has refused an earlier one, the term is lost.
+        let Unsigned { at, body, handover } =
+            term.unsigned.pop_front_if(|oldest| oldest.at == proposal.header.reference())?;
+        let BlockBody { payload, shards, relays, .. } = body;
+        term.published = at;
         let block = Block { proposal, payload };
         stage("published", block.header().height);
         // The payload still follows, since a Byzantine leader may have shown it to few.
-        if term.handover == Some(HandoverBlock::Carried) {
+        if handover == Some(HandoverBlock::Carried) {
             out.send_all(peers.connected(), Message::Header(Box::new(block.proposal.clone())));
         }
         Some(Parcel { block, shards, relays })

@@ -404,7 +404,7 @@ impl Replica {
                 {
                     let (at, ledger_head, governs) = (*at, execution.ledger_head, execution.governs);
                     // A node that lags learns that much later what has been placed.
-                    let latency = self.pacemaker.timing().qc_latency() + lag;
+                    let latency = self.pacemaker.timing().expected_qc_latency(&self.cx) + lag;
                     self.pacemaker.on_placed(self.requests.on_executed(now, execution, latency));
                     let is_closed = self.is_closed();
                     self.ordering.on_executed(at, ledger_head, is_closed);

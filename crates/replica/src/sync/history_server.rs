@@ -114,6 +114,11 @@ impl HistoryServer {
         self.rate.on_committed(now, entries, bytes);
     }
 
+    /// The rate at which blocks should be served, as the log has lately grown.
+    pub fn blocks_mib_per_second(&self, now: Time) -> u32 {
+        self.rate.blocks_mib_per_second(now, self.most_mib_per_second)
+    }
+
     /// Our log has this length.
     pub fn set_length(&mut self, length: Position) {
         self.length = length;

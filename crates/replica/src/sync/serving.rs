@@ -50,12 +50,13 @@ impl Serving {
         self.state_server.share_with(1 + others.count());
     }
 
-    /// The log has grown, and history is served in proportion. A replay says nothing of how fast the log grows.
+    /// The log has grown, and history and blocks are served in proportion. A replay says nothing of how fast the log grows.
     pub fn on_committed(&mut self, cx: &Context, committed: &Committed) {
         let blocks = committed.executions.iter().map(|(_, execution)| &execution.entries);
         let bytes = blocks.clone().map(|entries| limits::bytes_of(entries)).sum();
         if committed.commit_proof.is_some() {
             self.history_server.on_committed(cx.now, blocks.map(|entries| entries.len()).sum(), bytes);
+            self.block_server.set_rate(self.history_server.blocks_mib_per_second(cx.now));
         }
         self.budget.on_committed(cx.now, parts(cx), bytes);
     }

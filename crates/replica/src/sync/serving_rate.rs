@@ -8,8 +8,12 @@ use std::time::Duration;
 
 use epochal_protocol::Time;
 
+use crate::limits::SERVED_BLOCKS_MIB_PER_SECOND;
+
 /// At 150 seats, of which a third crowd the servers beside 30 newcomers, each newcomer gets over twice the log's rate.
 const MULTIPLE: f64 = 5.0;
+/// A transfer takes a third as many bytes in a block as in memory, so blocks are served at twice the rate at which they come.
+const BLOCKS_MULTIPLE: f64 = 2.0 / 3.0;
 /// The rate while the log grows slowly.
 pub(super) const FLOOR_MIB_PER_SECOND: u32 = 32;
 /// The average's time constant. It spans several turns, since Byzantine leaders add to the log in bursts.
@@ -41,8 +45,16 @@ impl ServingRate {
 
     /// The rate for all peers together. The operator's `cap` outranks the floor.
     pub fn mib_per_second(&self, now: Time, cap: u32) -> u32 {
-        let wanted = MULTIPLE * self.discounted(now, self.bytes) / MEMORY.as_secs_f64() / f64::from(1 << 20);
-        (wanted as u32).max(FLOOR_MIB_PER_SECOND).min(cap)
+        ((MULTIPLE * self.log_mib_per_second(now)) as u32).max(FLOOR_MIB_PER_SECOND).min(cap)
+    }
+
+    /// The same for blocks, of which a validator that fetches them needs more than the leader adds. Here the floor outranks the `cap`.
+    pub fn blocks_mib_per_second(&self, now: Time, cap: u32) -> u32 {
+        ((BLOCKS_MULTIPLE * self.log_mib_per_second(now)) as u32).min(cap).max(SERVED_BLOCKS_MIB_PER_SECOND)
+    }
+
+    fn log_mib_per_second(&self, now: Time) -> f64 {
+        self.discounted(now, self.bytes) / MEMORY.as_secs_f64() / f64::from(1 << 20)
     }
 
     /// The discount is `1 / (1 + x)`, which over short steps compounds to `exp(-x)`, and is the same on every platform.
@@ -54,6 +66,19 @@ impl ServingRate {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn blocks_are_served_faster_than_a_fast_network_makes_them() {
+        let served = |transfers_per_second: usize| {
+            let (mut rate, each) = (ServingRate::default(), transfers_per_second / 100);
+            (1..=3000).for_each(|step| {
+                rate.on_committed(Time(10_000 * step), each, each * LEAST_ENTRY_BYTES as usize)
+            });
+            rate.blocks_mib_per_second(Time(30_000_000), 512)
+        };
+        // The blocks of 500,000 transfers take 43 MiB.
+        assert_eq!([30_000, 500_000].map(served), [16, 81]);
+    }
 
     #[test]
     fn the_serving_rate_is_five_times_that_of_the_log_between_the_floor_and_the_cap() {

@@ -112,7 +112,10 @@ fn remembers(safety: &Safety, epoch: Epoch, signed: &Signed) -> bool {
             in_view((vote_data.epoch, vote_data.view), voted >= Some(vote_data.rank()))
         }
         Signed::Proposal(proposal) => {
-            in_view((proposal.header.epoch, proposal.header.view), safety.has_lost_term())
+            let place = (proposal.header.epoch, proposal.header.view);
+            // A node that finds the checkpoint signed gives up the next epoch's first view.
+            in_view(place, safety.has_lost_term())
+                || (place == (epoch.next(), View(1)) && safety.signed_checkpoint().is_some())
         }
         Signed::Timeout(timeout) => in_view((timeout.epoch, timeout.view), safety.has_timed_out()),
         Signed::Checkpoint { epoch: closed, digest, .. } => {

@@ -12,9 +12,6 @@ use crate::checkers::safety::{Sessions, SigningHistory};
 use crate::world::SimEvent;
 use crate::{Crash, MachineId, Rng, World};
 
-/// One way between two machines of a bank. It is constant, so the link keeps its order.
-const DELAY: Duration = Duration::from_micros(100);
-
 /// All that outlasts a crash of a cosigner.
 pub(crate) struct CosignerMachine {
     pub key: SecretKey,
@@ -290,7 +287,7 @@ impl World {
         if let Some(connection) = self.machines[id].process.as_ref().and_then(|process| process.cosigner_link)
         {
             let event = CosignerEvent::Request(connection, Box::new(request));
-            self.event_queue.add(self.now + DELAY, SimEvent::Cosigner(event));
+            self.event_queue.add(self.now + self.plan.cosigner_delay, SimEvent::Cosigner(event));
         }
     }
 
@@ -323,6 +320,7 @@ impl World {
     /// Finishes the write that is due, takes every request that has come, and begins the next write.
     fn run_cosigner(&mut self, id: MachineId) {
         let (now, write) = (self.now, self.plan.hardware.is_some().then(|| self.sync_time(id)));
+        let delay = self.plan.cosigner_delay;
         let CosignerMachine { process, paused_until, rng, .. } =
             &mut self.cosigners[self.machines[id].cosigner];
         let Some(Process { cosigner, folder, unread, unwritten, written_at }) = process else { return };
@@ -334,13 +332,13 @@ impl World {
             && let Some((to, deferred)) = unwritten.pop_front()
         {
             match deferred.persist(|halves, register| folder.save(halves, register)) {
-                Ok(answer) => schedule(now + DELAY, CosignerEvent::Answer(to, Box::new(answer))),
+                Ok(answer) => schedule(now + delay, CosignerEvent::Answer(to, Box::new(answer))),
                 Err(_) => return self.crash_cosigner(id, self.cosigner(id).crash_on_disk_error),
             }
         }
         for (from, request) in unread.drain(..) {
             match cosigner.take(from.number, now, &request) {
-                Taken::Now(answer) => schedule(now + DELAY, CosignerEvent::Answer(from, Box::new(answer))),
+                Taken::Now(answer) => schedule(now + delay, CosignerEvent::Answer(from, Box::new(answer))),
                 Taken::Deferred(deferred) => unwritten.push_back((from, deferred)),
             }
         }

@@ -213,6 +213,11 @@ impl Timing {
         self.pacer.qc_latency()
     }
 
+    /// The same, but no less than the distances make it. An idle network times no round, and must not seem to be a near one.
+    pub fn expected_qc_latency(&self, cx: &Context) -> Duration {
+        self.qc_latency().max(if std::env::var("NOFLOOR").is_ok() { Duration::ZERO } else { cx.round_trip })
+    }
+
     /// How long earlier leaders waited for a QC. The present one has had no influence on it.
     pub fn usual_round(&self) -> Duration {
         self.usual_round.get()

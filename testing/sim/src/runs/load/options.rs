@@ -90,6 +90,9 @@ pub struct Load {
     /// What the local network adds to every round trip
     #[arg(long, default_value_t = 200)]
     local_round_trip_us: u64,
+    /// The round trip between each node and its cosigner
+    #[arg(long, default_value_t = 200)]
+    cosigner_round_trip_us: u64,
 
     /// Hosts, over which the validators are dealt in turn [default: one for each]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
@@ -159,6 +162,7 @@ impl Load {
             tuning: self.tune.clone().unwrap_or_default(),
             store: Options { cache_bytes: self.cache_mib << 20, ..Options::default() },
             link_faults: LinkFaults::delay_only(Duration::from_micros(self.local_round_trip_us / 2)),
+            cosigner_delay: Duration::from_micros(self.cosigner_round_trip_us / 2),
             load: None,
             audit: 0,
             hardware: Some(self.hardware()),
