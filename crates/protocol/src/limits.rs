@@ -12,7 +12,7 @@ pub const MAX_TRANSFERS: usize = 1024;
 /// The largest encoded request.
 pub const MAX_REQUEST_BYTES: usize = 48 << 10;
 /// The largest payload of a block, both as it is encoded and by the weight of its requests.
-pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
+pub const MAX_PAYLOAD_BYTES: usize = 6 << 20;
 /// How many times longer than their compact encoding a payload's requests may be. So bytes on the wire bound memory.
 pub const MAX_EXPANSION: usize = 2;
 /// The most requests in one block that take pairings to verify: answers to the roll call, and evidence.
@@ -20,14 +20,14 @@ pub const MAX_COSTLY_REQUESTS: usize = 8;
 /// The most shards into which a payload may be coded.
 pub const MAX_SHARDS: usize = 256;
 /// The most bytes that relaying one shard to every seat may cost a validator.
-pub const MAX_RELAY_BYTES: usize = 4 << 20;
+pub const MAX_RELAY_BYTES: usize = 12 << 20;
 /// No more seats than this count for that. A larger committee's relays serve only their own sites, or stop at those bytes.
 pub const MAX_RELAY_SEATS: usize = 256;
 /// How many blocks a leader may propose above the highest that is certified.
 pub const WINDOW: u64 = 16;
 /// The most bytes of payloads that one view may add to a chain. Validators vote for no block beyond that, so a longer turn
 /// leaves no more to catch up with.
-pub const MAX_VIEW_BYTES: usize = WINDOW as usize * MAX_PAYLOAD_BYTES;
+pub const MAX_VIEW_BYTES: usize = 32 << 20;
 /// The longest `host:port` of a validator.
 pub const MAX_ADDRESS_BYTES: usize = 96;
 /// The longest name of a member or a network.

@@ -6,7 +6,7 @@ use epochal_protocol::Entry;
 pub(crate) use epochal_protocol::limits::WINDOW;
 
 /// The largest encoded message between peers.
-pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 12 << 20;
 
 /// Signatures in one job, so that no job holds a worker for long.
 pub(crate) const CHECK_BATCH: usize = 1024;

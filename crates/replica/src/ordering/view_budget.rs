@@ -29,7 +29,7 @@ const TOLERATED: u32 = 4 * FAILURE;
 /// What it may take to send one view's payloads to every seat. One server does that in about a minute.
 const FOR_ALL_SEATS: usize = 1 << 30;
 /// Without strain, there is room for the payloads that missed a close, however many seats there are.
-const LEAST_UNSTRAINED: usize = CARRIED_BYTES + MAX_PAYLOAD_BYTES;
+const LEAST_UNSTRAINED: usize = CARRIED_BYTES + (2 << 20);
 /// The least that voters allow.
 const LEAST: usize = 256 << 10;
 const MAX_HALVINGS: u32 = (MAX_VIEW_BYTES / LEAST).ilog2();

@@ -293,7 +293,7 @@ impl ProposalQueue {
 
     /// Scales an amount by as much as the rate has raised the block size limit.
     fn grown(&self, amount: usize) -> usize {
-        amount * self.block_bytes.max(FULL_BLOCK_BYTES) / FULL_BLOCK_BYTES
+        amount * self.block_bytes.clamp(FULL_BLOCK_BYTES, 4 * FULL_BLOCK_BYTES) / FULL_BLOCK_BYTES
     }
 
     fn next_job(&mut self, now: Time, room: usize, rng: &mut SeededRng) -> BatchCheck {
