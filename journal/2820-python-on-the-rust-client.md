@@ -58,6 +58,9 @@ signed the next, and a burst of 32 took three blocks. Each block costs a certifi
 
 The third row is the opposite mistake. If 2,000 callers all sign before any request leaves, the network and the program take turns to wait.
 
+Handing a burst to `Client::submit_all`, where each call had gone to `submit`, cut the core's own thread from 28, 30 and 27 µs a transfer to 22, 20 and 17.
+Python's rate did not change, since its own thread is the limit.
+
 ## The two gaps of `Client::open`
 
 - **A kill could lose a conflict.** Trust was changed first and saved next, so another call could report the conflict, and the program end, before the file had it.
@@ -66,6 +69,11 @@ The third row is the opposite mistake. If 2,000 callers all sign before any requ
 - **A failed save was silent.** It is now reported once for each cause. After a conflict there are no polls to try it again, so a thread does.
 
 The table of faults then showed a third. `open` took the trust file's lock though it had nothing to write, so a lock that could not be taken stopped a program from starting.
+
+## Packages
+
+The README's first example paid from the x86-64 wheel, from the source archive and from a git URL, each installed outside the checkout.
+The arm64 wheel paid under QEMU, with glibc 2.28. It has not run on an arm64 processor.
 
 ## What users lose
 

@@ -17,6 +17,7 @@
 
 mod answers;
 mod aside;
+mod bursts;
 mod calls;
 mod core;
 mod dispatch;
