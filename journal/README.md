@@ -72,6 +72,7 @@ a transfer's. The files and types that they name may have moved.
 | 1301 | [Lanes win only where long links are narrow](1301-lanes-against-one-leader.md) | Deleted: see 2720 |
 | 2700 | [A leader stays until somebody objects](2700-a-leader-stays.md) | |
 | 2701 | [An overload is no reason to object](2701-an-overload-is-no-reason-to-object.md) | |
+| 2900 | [The leader that stays, attacked](2900-the-leader-that-stays-attacked.md) | |
 | 2720 | [Lanes are deleted](2720-lanes-are-deleted.md) | |
 | 2721 | [A migrated key that stayed whole](2721-a-migrated-key-that-stayed-whole.md) | |
 | 2722 | [The walls behind a leader that stays](2722-the-walls-behind-the-leader.md) | Simulated |

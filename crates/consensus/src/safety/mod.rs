@@ -8,9 +8,9 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use epochal_protocol::{
-    BareTimeout, BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Endorsement,
-    Epoch, Hash, Header, Height, MemberId, Proposal, PublicKey, Qc, Rank, SeatIndex, StandIn, Tc, Timeout,
-    Verified, View, Vote, VoteData, VotingKey, VotingSecret,
+    BareTimeout, BlockRef, BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee,
+    Endorsement, Epoch, Hash, Header, Height, MemberId, Proposal, PublicKey, Qc, Rank, SeatIndex, StandIn,
+    Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
 };
 
 use self::clearance::{Clearance, Settled};
@@ -76,6 +76,8 @@ pub struct Safety {
     last_signed: LastSigned,
     /// QCs up to this rank must not be confirmed, because one was, or may have been before a restart.
     confirmed: Rank,
+    /// The block of the last vote, once that has been seen to commit.
+    committed_vote: Option<BlockRef>,
     /// The key whose signatures `last_signed` covers, once it has signed in this epoch.
     signer: Option<VotingKey>,
     /// Whether an earlier session had signed the checkpoint that ends the epoch.
@@ -207,6 +209,7 @@ impl Safety {
             floor: None,
             last_signed,
             confirmed: Rank::default(),
+            committed_vote: None,
             signer: None,
             has_inherited_close: false,
             has_signed_checkpoint: false,
@@ -252,6 +255,16 @@ impl Safety {
         }
     }
 
+    /// This `block` is committed, and is about to become the root. If the last vote was for an ancestor, then all later roots
+    /// descend from that, which the tree will soon be too short to show.
+    pub fn observe_commit(&mut self, block_tree: &BlockTree, block: BlockRef) {
+        if let Some(voted) = self.last_vote().map(|vote_data| vote_data.block)
+            && (voted == block || block_tree.descends(block, voted))
+        {
+            self.committed_vote = Some(voted);
+        }
+    }
+
     /// Votes for a block, if rules 1 and 2 allow it. By rule 3, the vote also commits the justified block if
     /// that is of the same view.
     pub fn vote(&mut self, block_tree: &BlockTree, node: &BlockNode) -> Result<(), SafetyError> {
@@ -261,10 +274,12 @@ impl Safety {
         unless(header.justify.rank() <= self.high_qc.rank(), SafetyError::StrayJustify)?;
         unless(block_tree.descends(node.at, justified), SafetyError::StrayJustify)?;
         if let Some(before) = self.last_vote() {
-            unless(
-                !before.last && block_tree.descends(node.at, before.block),
-                SafetyError::ForsakesLastVote,
-            )?;
+            let root = block_tree.root();
+            let is_under_root =
+                self.committed_vote == Some(before.block) && before.block.height <= root.height;
+            let follows = block_tree.descends(node.at, before.block)
+                || (is_under_root && block_tree.descends(node.at, root));
+            unless(!before.last && follows, SafetyError::ForsakesLastVote)?;
         }
         unless(self.starts_properly(block_tree, node), SafetyError::ImproperStart)?;
         let commits = if header.justify.vote_data.view == header.view {

@@ -214,6 +214,7 @@ impl Pacemaker {
             let is_due = view_timer.poll_left_out(cx, timing, out);
             return found.or(could_vote.then_some(Grievance::TimedOut)).filter(|_| is_due);
         }
+        let found = found.or((seen.is_barred && could_vote).then_some(Grievance::MissedBlocks));
         found.or(view_timer.poll_outstayed(cx, timing, out).then_some(Grievance::TermOver))
     }
 

@@ -140,7 +140,8 @@ impl Stay {
 
     /// Spares a large committee a message from all to all where one objection does as well.
     fn is_own_turn(&mut self, cx: &Context, grievance: Grievance, out: &mut Outbox) -> bool {
-        if self.first.is_some() && (cx.is_vast() || grievance == Grievance::TimedOut) {
+        let needs_any_other_view = matches!(grievance, Grievance::TimedOut | Grievance::MissedBlocks);
+        if self.first.is_some() && (cx.is_vast() || needs_any_other_view) {
             return false;
         }
         let turn = cx.now + cx.own_turn_in(TURN_PER_SEAT * cx.seats() as u32);

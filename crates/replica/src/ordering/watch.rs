@@ -67,6 +67,10 @@ pub(crate) struct Seen {
     pub share: f64,
     /// Whether what it has to say on the log itself is overdue.
     pub has_own_overdue: bool,
+    /// Whether it can vote again only in another view, although it has not timed out.
+    pub is_barred: bool,
+    /// The time of the view's highest block that has its ancestors. A header alone says nothing, since it need lead nowhere.
+    pub dated: Option<Time>,
     pub certified: Height,
     pub committed: Height,
     /// The lowest height at which it lacks a certified block.
@@ -114,7 +118,7 @@ struct OfView {
     batch: Option<(Time, Placed)>,
     /// The first request on our overdue list, and by when the leader has been sent it.
     listed: Option<(RequestId, Time)>,
-    /// The latest time that a block has borne, and when we saw it.
+    /// The time of the latest block, and when we saw it.
     dated: Option<(Time, Time)>,
     backdated_since: Option<Time>,
 }
@@ -219,9 +223,6 @@ impl Watch {
         if header.payload_len > 0 && self.uncommitted.back().is_none_or(|(last, _)| *last < header.height) {
             self.uncommitted.push_back((header.height, now));
         }
-        if self.view.dated.is_none_or(|(latest, _)| latest < header.time) {
-            self.view.dated = Some((header.time, now));
-        }
     }
 
     /// A block that held this much has been executed.
@@ -253,6 +254,11 @@ impl Watch {
         while self.uncommitted.pop_front_if(|(height, _)| *height <= seen.committed).is_some() {}
         if self.committed.0 != seen.committed {
             self.committed = (seen.committed, now);
+        }
+        if let Some(time) = seen.dated
+            && self.view.dated.is_none_or(|(latest, _)| latest != time)
+        {
+            self.view.dated = Some((time, now));
         }
         let is_seated = cx.committee.seat_of(&cx.me).is_some();
         let is_kept_behind = is_seated && self.is_kept_behind(now, seen, step, allowed, out);

@@ -11,14 +11,15 @@ use epochal_protocol::{Position, Time};
 #[derive(Debug, Default)]
 pub(crate) struct Trail {
     floor: Position,
-    marked: Position,
+    marked: Option<Position>,
     marked_at: Time,
 }
 
 impl Trail {
+    /// A node that has just started has no earlier position, and must not vouch for everyone meanwhile.
     pub fn follow(&mut self, now: Time, committed: Position, term: Duration) {
         if now - self.marked_at >= term {
-            *self = Self { floor: self.marked, marked: committed, marked_at: now };
+            *self = Self { floor: self.marked.unwrap_or(committed), marked: Some(committed), marked_at: now };
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochal_protocol::{DEFAULT_TERM_SECONDS, Motion};
+use epochal_protocol::{DEFAULT_TERM_SECONDS, Header, Motion, Proposal};
 use epochal_replica::{Activity, Grievance, Message, Status, Tuning};
 use epochal_sim::{Attack, Crash, LinkFaults, Load, MachineId, Plan, Report, Verdict, World, ms, seconds};
 
@@ -153,6 +153,38 @@ fn a_leader_that_backdates_its_blocks_holds_block_time_back_for_under_four_secon
     Ok(())
 }
 
+/// The header is at a height below the view's first block, so it has no rival, and is no evidence.
+#[test]
+fn a_header_that_is_dated_far_ahead_hides_no_backdating() -> Verdict {
+    let mut world = calm(4, |plan| (plan.load, plan.term_seconds) = (None, 10))?;
+    let [_, liar, witness] = cast(&world);
+    let latest = Rc::new(RefCell::new(None));
+    let tap = latest.clone();
+    world.lose_messages(Box::new(move |from, _, message| {
+        if let (true, Message::Block(block)) = (from != liar, message) {
+            tap.replace(Some(block.header().clone()));
+        }
+        false
+    }));
+    world.attack(liar, &[Attack::Backdate]);
+    let (network, key) =
+        (world.history.latest_checkpoint().checkpoint.network, world.founders_keys().swap_remove(liar).1);
+    let mut dupes = Vec::from_iter(world.machines().filter(|&id| id != liar));
+    while !dupes.is_empty() {
+        assert!(world.elapsed() < seconds(120), "it never leads");
+        world.run_for(ms(1))?;
+        for dupe in Vec::from_iter(dupes.extract_if(.., |id| leader(&world, *id) == liar)) {
+            let last = latest.borrow().clone().expect("it has proposed");
+            let decoy =
+                Header { view: last.view.next(), time: last.time + seconds(3600), last: false, ..last };
+            world.slip(liar, dupe, Message::Header(Box::new(Proposal::sign(network, decoy, &key))));
+        }
+    }
+    world.run_until("it is ousted", seconds(5), |world| leader(world, witness) != liar)?;
+    assert!(world.coverage.count("objected: OldBlockTime") > 0, "{}", world.coverage);
+    Ok(())
+}
+
 #[test]
 fn a_clock_that_is_far_ahead_does_not_keep_unseating_leaders() -> Verdict {
     let mut world = calm(4, |_| ())?;
@@ -200,6 +232,67 @@ fn a_validator_that_restarts_is_seen_to_vote_and_unseats_nobody() -> Verdict {
     world.run_for(seconds(12))?;
     assert_eq!(status(&world, witness).committee[restarted].activity, Activity::Voting);
     assert_eq!(leader(&world, witness), leads);
+    Ok(())
+}
+
+/// Kills a validator that neither leads nor is `needed`, so that the quorum needs that one. No view may then fail.
+fn assert_is_voting(world: &mut World, needed: MachineId) -> Verdict {
+    let spare = cast(world)[1..].iter().copied().find(|&id| id != needed).expect("there are two");
+    let (view, timeouts) = (status(world, needed).view, world.coverage.count("TimedOut"));
+    world.crash(spare, Crash::Kill);
+    world.run_for(seconds(3))?;
+    settle(world, Some(needed))?;
+    assert_eq!((status(world, needed).view, world.coverage.count("TimedOut")), (view, timeouts));
+    Ok(())
+}
+
+/// It replays, and cannot show that today's blocks descend from the last that it voted for. So it needs another view.
+#[test]
+fn a_validator_that_was_down_for_a_while_votes_again_within_a_second() -> Verdict {
+    let mut world = calm(4, |_| ())?;
+    let [_, _, restarted] = cast(&world);
+    let timeouts = world.coverage.count("TimedOut");
+    world.crash(restarted, Crash::Kill);
+    world.run_for(seconds(5))?;
+    world.start(restarted)?;
+    world.run_for(seconds(1))?;
+    assert_eq!(world.coverage.count("TimedOut"), timeouts);
+    assert_is_voting(&mut world, restarted)
+}
+
+/// It has followed every block meanwhile, although its tree has long since dropped the one that it last voted for.
+#[test]
+fn a_validator_that_could_not_sign_for_a_while_votes_again_under_the_same_leader() -> Verdict {
+    let mut world = calm(4, |plan| plan.load = Some(ms(20)))?;
+    let [leads, _, mute] = cast(&world);
+    let before = status(&world, leads);
+    world.stop_cosigner(mute, Crash::Kill);
+    world.run_for(seconds(5))?;
+    assert!(status(&world, leads).height.0 > before.height.0 + 100);
+    world.start_cosigner(mute);
+    world.run_for(seconds(2))?;
+    assert_eq!(status(&world, leads).view, before.view);
+    assert_is_voting(&mut world, mute)
+}
+
+#[test]
+fn a_validator_that_has_just_restarted_vouches_for_no_reader_who_lacks_its_log() -> Verdict {
+    let mut world = calm(4, |_| ())?;
+    let [_, restarted, _] = cast(&world);
+    let position = status(&world, restarted).position;
+    world.run_for(seconds(2))?;
+    world.crash(restarted, Crash::Kill);
+    let floors = Rc::new(RefCell::new(Vec::new()));
+    let tap = floors.clone();
+    world.lose_messages(Box::new(move |from, _, message| {
+        if let (true, Message::Pong(Some(_), status)) = (from == restarted, message) {
+            tap.borrow_mut().push(status.floor);
+        }
+        false
+    }));
+    world.start(restarted)?;
+    world.run_for(seconds(2))?;
+    assert!(floors.borrow().iter().min() >= Some(&position), "{floors:?} against {position:?}");
     Ok(())
 }
 

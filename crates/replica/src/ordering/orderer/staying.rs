@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use epochal_consensus::BlockNode;
 use epochal_protocol::{Commit, Height, MemberId, PublicKey, View};
 
 use super::{Env, EpochState, Orderer, Outcome};
@@ -25,7 +26,7 @@ impl Orderer {
     /// Objects to the leader if there is reason to, and follows what others have objected.
     pub fn object(&mut self, env: &mut Env, service: Service, own: Option<MemberId>) {
         let (cx, view) = (env.cx, env.safety.view());
-        let EpochState { pending, tree, .. } = &self.epoch;
+        let EpochState { pending, tree, voter, .. } = &self.epoch;
         let certified = env.safety.high_qc().vote_data.block;
         let may_lack = service.has_ledger && certified.height > tree.root().height;
         let seen = Seen {
@@ -36,6 +37,12 @@ impl Orderer {
             share: env.peers.share_of_blocks(cx),
             first_listed: service.first_listed,
             has_own_overdue: service.has_own_overdue,
+            is_barred: voter.is_barred(view),
+            dated: tree
+                .get(tree.head())
+                .map(BlockNode::header)
+                .filter(|head| head.view == view)
+                .map(|head| head.time),
             certified: certified.height,
             committed: env.safety.committed_height(),
             gap: may_lack.then(|| pending.gap_below(certified, tree)).flatten(),

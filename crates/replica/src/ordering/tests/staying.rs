@@ -81,6 +81,8 @@ impl Queue {
                 first_listed: None,
                 share: 0.1,
                 has_own_overdue: false,
+                is_barred: false,
+                dated: None,
                 certified: Height(0),
                 committed: Height(0),
                 gap: None,
