@@ -29,7 +29,7 @@ The governors set terms of 3600, 0 and 1 s, and 3601 was refused. All 252 paymen
 
 **Scripts.** About ninety were run with `EPOCHAL_STAY=1`, most for the first time, and 47 passed. A quarter were stopped after 40 s, and show nothing. Nearly all that failed wait for some seat to lead, or for a view to end. Two do not:
 
-- The starved bare quorum stalls for 9.1 to 13.6 s over three seeds, against its limit of ten. Under rotation it is 9.5 to 10.8 s.
+- The starved bare quorum stalls for longer than its limit, which is [R904](bugs/R904-a-starved-bare-quorum.md).
 - A migrated bank that starts late lacks a block of the close, and so keeps its old key until the next, as [2721](2721-a-migrated-key-that-stayed-whole.md) allows.
 
 ## What is left
@@ -41,6 +41,8 @@ The governors set terms of 3600, 0 and 1 s, and 3601 was refused. All 252 paymen
 
 ## The changed tests
 
-None is weaker than its purpose needs. `pacing.rs` passes a stay of zero, which is the old rule. The lab's deployed run has a term of 3 s, since it counts terms that end.
+One was weaker. R733's mark had moved to the test's first check, so its bound of 2 s was never reached. That bound now comes first. With a liar that also objects to every leader, seeds 0 and 4 do not relapse in their last five seconds.
+
+`pacing.rs` passes a stay of zero, which is the old rule. The lab's deployed run has a term of 3 s, since it counts terms that end.
 `safety.rs` no longer expects a second proposal to be refused while the first is unreleased. The new test beside it shows that the second is not sent until both disks have the first.
 The simulator's audit accepts a proposal of an epoch's first view if the record has the checkpoint before it, and `first_view.rs` shows that such a node gives that view up.

@@ -12,4 +12,4 @@
 
 **Since [leaders stay](../2700-a-leader-stays.md),** it shows only under rotation, and there with seed 4 alone of those six. With leaders that stay all six pass, and no second from the sixth on has a p99 over 390 ms in seeds 1 to 5.
 
-**Test.** `a_captured_site_does_not_relapse_where_leaders_rotate` has that seed, and the same limits. `a_small_site_that_liars_have_taken_over_is_served_by_the_whole_committee` keeps its own seed, and passes either way.
+**Test.** `a_captured_site_does_not_relapse_where_leaders_rotate` has that seed, and the same limits. There the network is never quick for five seconds on end, and one second has a p99 of 1,549 ms. It fails in another way if a late second passes 2 s. `a_small_site_that_liars_have_taken_over_is_served_by_the_whole_committee` keeps its own seed, and passes either way.

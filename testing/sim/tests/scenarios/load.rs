@@ -551,24 +551,31 @@ fn slow_rounds_with_a_small_cache_save_a_burst_in_thirty_seconds() -> Verdict {
 }
 
 /// Five validators of seven share one core of this slowness, and one of them restarts.
-fn a_bare_quorum_stalls_for_under_ten_seconds(cpu_percent: u16) -> Verdict {
-    let host =
-        format!("--validators 7 --stakes 10 --hosts 1 --cores 1 --threads 2 --cpu-percent {cpu_percent}");
+fn a_bare_quorum_stalls_for_under_ten_seconds(flags: &str) -> Verdict {
+    let host = format!("--validators 7 --stakes 10 --hosts 1 --cores 1 --threads 2 {flags}");
     let events = "--event 1000,kill,5 --event 1000,kill,6 --event 5000,kill,1 --event 6500,start,1";
     let load = "--clients 20 --accounts 10000 --warm-up 0 --rate 700 --seconds 20 --drain 120";
     let report = Load::from_flags(&format!("{host} {load} {events}")).run()?;
-    assert!(report.unresolved() == 0 && report.longest_gap_ms < 10_000.0, "{report}");
+    assert!(report.unresolved() == 0, "{report}");
+    assert!(report.longest_gap_ms < 10_000.0, "it stalled for over 10 s\n{report}");
     Ok(())
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn one_restart_stalls_a_bare_quorum_for_under_ten_seconds() -> Verdict {
-    a_bare_quorum_stalls_for_under_ten_seconds(100)
+    a_bare_quorum_stalls_for_under_ten_seconds("--cpu-percent 100")
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn one_restart_stalls_a_starved_bare_quorum_for_under_ten_seconds() -> Verdict {
-    a_bare_quorum_stalls_for_under_ten_seconds(1600)
+    a_bare_quorum_stalls_for_under_ten_seconds("--cpu-percent 1600")
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("R904", fails_with = "it stalled for over 10 s")]
+fn a_starved_bare_quorum_stalls_for_under_ten_seconds_where_leaders_stay() -> Verdict {
+    a_bare_quorum_stalls_for_under_ten_seconds("--cpu-percent 1600 --term 60")
 }

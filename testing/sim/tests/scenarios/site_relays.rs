@@ -74,11 +74,11 @@ fn recovers_from_a_captured_site(flags: &str) -> Verdict {
     let events = ["pack-site", "silent-relay"]
         .map(|lie| liars.map(|liar| format!(" --event 0,lie,{liar},{lie}")).concat());
     let report = run(&format!("--sites 5 --rate 500 --seconds 20 {flags}{}", events.concat()))?;
+    assert!(report.timeline[15..].iter().all(|it| it.p99_ms < 2000.0), "it was far slower\n{report}");
     assert!(
         report.timeline.windows(5).any(|seconds| seconds.iter().all(|it| it.p99_ms < QUICK_MS)),
         "it was never quick for five seconds\n{report}"
     );
-    assert!(report.timeline[15..].iter().all(|it| it.p99_ms < 2000.0), "it was far slower\n{report}");
     assert!(report.timeline[19].p99_ms < QUICK_MS, "it never came back\n{report}");
     assert_ends_as_quick_as_ever(&report);
     Ok(())
