@@ -13,7 +13,7 @@ use crate::gateway::{Gateway, SHARED};
 use crate::http::Problem;
 use crate::intake::mostly_ready;
 use crate::json::input::{self, Options};
-use crate::json::orders::{Answer, DEFAULT_WAIT_SECONDS, NewPayment, Order};
+use crate::json::orders::{Answer, DEFAULT_WAIT_SECONDS, NewPayment, Order, check_is_bare};
 use crate::order::Grouping;
 
 const MAX_PAYMENTS: usize = 10_000;
@@ -79,7 +79,7 @@ pub struct BatchOptions {
 fn check_key(key: &str) -> Result<(), Error> {
     const _: () = assert!(SHARED < ' ');
     match key.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
-        true => Ok(()),
+        true => check_is_bare(key),
         false => Err(Error::Invalid("key: it takes printable characters of ASCII".into())),
     }
 }

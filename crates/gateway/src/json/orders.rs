@@ -298,10 +298,19 @@ impl FromRequestParts<Gateway> for Call {
                 "send one header `Idempotency-Key`, with your own name for this order, in ASCII".into(),
             ));
         };
-        // The IETF's draft puts the key in quotes, and most payment APIs do not.
-        let key = key.strip_prefix('"').and_then(|key| key.strip_suffix('"')).unwrap_or(key);
-        Ok(Self { gateway: gateway.clone(), caller, key: IdempotencyKey(key.into()), patience })
+        Ok(Self { gateway: gateway.clone(), caller, key: IdempotencyKey(unquoted(key).into()), patience })
     }
+}
+
+/// The IETF's draft puts a header's key in quotes, and most payment APIs do not.
+fn unquoted(key: &str) -> &str {
+    key.strip_prefix('"').and_then(|key| key.strip_suffix('"')).unwrap_or(key)
+}
+
+/// Fails if the same text in a header would be another key. Nothing shows which of the two the caller means.
+pub fn check_is_bare(key: &str) -> Result<(), Error> {
+    let flaw = "key: a header drops the spaces and quotes around a key, so give it without them";
+    if unquoted(key.trim_ascii()) == key { Ok(()) } else { Err(Error::Invalid(flaw.into())) }
 }
 
 impl Call {
@@ -453,6 +462,7 @@ pub async fn call_off(
     caller: Caller,
     Named(key): Named,
 ) -> Result<Response, Error> {
+    check_is_bare(&key)?;
     match gateway.call_off(&caller, &key).await? {
         Some(done @ Status { state: order::State::Done(_), .. }) => {
             let (_, order) = Answer::new(&gateway, done, false).await?.into_parts();

@@ -1,15 +1,18 @@
 //! Puts this process's overdue flights in the [journal](super::journal), and makes flights of the rows that it finds there.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_protocol::codec;
+use epochal_protocol::{Request, codec};
 use tokio::time::sleep;
 
 use super::Outbox;
 use super::flight::{End, Flight, Stage};
 use super::journal::{Row, row_key};
+use super::sending::Group;
 use crate::error::Error;
+use crate::ledger::{TIMEOUT, is_missing};
 use crate::signed::{Keyed, Signed};
 use crate::store::keys::{Key, Table, under};
 use crate::tag::{Purpose, Trailer};
@@ -18,6 +21,9 @@ use crate::tag::{Purpose, Trailer};
 const PAGE: usize = 4096;
 /// The time between sweeps. A younger row is left to the gateway that wrote it.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
+
+/// Adopted flights whose rows have no signature, by the sequence that their callers were told.
+type Unsigned = BTreeMap<u64, Group>;
 
 impl Outbox {
     /// Has every gateway send an order that an earlier release left pending.
@@ -43,7 +49,7 @@ impl Outbox {
     /// Puts a flight's new request in its row, so that whoever goes on with it sees a void of the sequence that its caller is told.
     pub(super) fn update_row(&self, flight: &Flight) {
         if let Some(signed) = self.pending(flight) {
-            drop(self.journal.put(&flight.key, flight.draft.unless.clone(), signed));
+            self.journal.update(flight, signed);
         }
     }
 
@@ -57,13 +63,14 @@ impl Outbox {
             return Ok(None);
         };
         let row: Row = codec::decode(&stored)?;
-        let signed = row.signed.clone();
-        self.adopt(row);
+        let (signed, mut unsigned) = (row.signed.clone(), Unsigned::new());
+        self.adopt(row, &mut unsigned);
+        self.launch_unsigned(unsigned);
         Ok(Some(signed))
     }
 
-    /// Says whether that began a flight.
-    fn adopt(self: &Arc<Self>, Row { place, unless, signed, .. }: Row) -> bool {
+    /// Says whether that began a flight. One whose request cannot be sent as it is joins the `unsigned`, and is yet to be launched.
+    fn adopt(self: &Arc<Self>, Row { place, unless, signed, .. }: Row, unsigned: &mut Unsigned) -> bool {
         let Some(key) = Keyed::at(self.tags(), place) else { return false };
         // An earlier release signed no tag.
         let trailer = Trailer::of(&signed.request).unwrap_or_else(|| {
@@ -74,7 +81,10 @@ impl Outbox {
         let draft = crate::signed::Draft { unless, ..signed.draft(Some(trailer)) };
         let flight = Flight::new(key, draft.into(), Stage::journaled(signed.request.clone()));
         if self.flights.add(&flight) {
-            self.launch(vec![flight], signed.is_signed().then_some(signed.request));
+            match signed.is_signed() {
+                true => self.launch(vec![flight], Some(signed.request)),
+                false => unsigned.entry(signed.sequence()).or_default().push(flight),
+            }
             return true;
         }
         let seat = self.flights.watch(&flight.key);
@@ -82,6 +92,31 @@ impl Outbox {
             self.journal.delete(&flight);
         }
         false
+    }
+
+    /// No request of theirs would meet a void of the sequence that they had, so that is looked for first.
+    fn launch_unsigned(self: &Arc<Self>, unsigned: Unsigned) {
+        for mut group in unsigned.into_values() {
+            let outbox = self.clone();
+            tokio::spawn(async move {
+                while let Some(request) = group.first().and_then(|flight| flight.stage().request.clone()) {
+                    match outbox.may_be_voided(&request).await {
+                        Ok(is_voided) => group.drain(..).for_each(|flight| {
+                            flight.stage().is_called_off |= is_voided;
+                            outbox.launch(vec![flight], None);
+                        }),
+                        Err(error) => outbox.stall(&mut group, error.into_reason(), None).await,
+                    }
+                }
+            });
+        }
+    }
+
+    async fn may_be_voided(&self, request: &Request) -> Result<bool, Error> {
+        match self.client.receipt(request.id(), TIMEOUT).await {
+            Err(error) if is_missing(&error) => Ok(self.claims.is_spent(request).await),
+            taker => Ok(taker?.is_some_and(|it| it.request().calls_off(request, it.entry.time))),
+        }
     }
 
     /// Sends whatever has been pending for a while. Its gateway may have gone.
@@ -107,16 +142,18 @@ impl Outbox {
         let rows = self.store.scan(under(Table::Journal.key(&[]), after.take()), PAGE).await?;
         *after = rows.get(PAGE - 1).map(|(key, _)| key.clone());
         let (now, mut overdue, mut has_adopted) = (epochal_client::now(), 0, false);
+        let mut unsigned = Unsigned::new();
         for (key, stored) in rows {
             match codec::decode::<Row>(&stored) {
                 Ok(row) if u128::from(row.written.0.abs_diff(now.0)) < age.as_micros() => continue,
-                Ok(row) => has_adopted |= self.adopt(row),
+                Ok(row) => has_adopted |= self.adopt(row, &mut unsigned),
                 Err(damaged) => {
                     tracing::warn!(key = %key.escape_ascii(), %damaged, "a pending order cannot be read")
                 }
             }
             overdue += 1;
         }
+        self.launch_unsigned(unsigned);
         if is_first {
             self.metrics.overdue.set(overdue);
         }

@@ -248,6 +248,11 @@ impl Claims {
         Ok(window)
     }
 
+    /// Whether a request's sequence is proved to be used or voided. If it is, no lower one is given out.
+    pub async fn is_spent(&self, request: &Request) -> bool {
+        self.read_window().await.is_ok_and(|window| window.floor > request.id().sequence)
+    }
+
     fn on_floor(&self, floor: u64) {
         if self.blocks.lock().on_floor(floor) {
             self.pace.lock().0 = Some(Instant::now());

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::Outbox;
 use crate::error::Error;
-use crate::ledger::TIMEOUT;
+use crate::ledger::{TIMEOUT, is_missing};
 use crate::signed::{Draft, Keyed, Signed};
 use crate::tag::{CALLED_OFF, Trailer};
 
@@ -39,6 +39,7 @@ impl Outbox {
             };
             match self.client.submit(&request, TIMEOUT).await {
                 Err(CalledOff(taker) | SequenceTaken(taker)) => self.claims.on_taken(&taker).await,
+                Err(error) if is_missing(&error) && self.claims.is_spent(&request).await => {}
                 Err(error) => return Err(error.into()),
                 Ok(receipt) => match receipt.outcome() {
                     Outcome::Repeated { first } => return Ok(Ran::Before(first.0)),

@@ -27,7 +27,8 @@ pub fn row_key(key: &Keyed, unless: Option<&Key>) -> Key {
     Table::Journal.key(&[&key.tag.whole.0, unless.map_or(&[], Vec::as_slice)])
 }
 
-type Change = (Key, Option<Value>, Option<oneshot::Sender<Result<(), Error>>>);
+type Reply = oneshot::Sender<Result<(), Error>>;
+type Change = (Key, Option<Value>, Option<Reply>);
 
 /// Each flight has few changes waiting, so the flights bound the queue.
 pub struct Journal(mpsc::UnboundedSender<Change>);
@@ -39,9 +40,12 @@ impl Journal {
         let writer = async move {
             let mut batch = Vec::new();
             while queue.recv_many(&mut batch, MAX_BATCH).await > 0 {
+                let transaction = store.begin(Lock::Journal).await;
+                // A look-up waits only for a write that has its lock. So a call that ended before that must leave no row.
+                batch.retain(|(_, _, reply)| !reply.as_ref().is_some_and(Reply::is_closed));
                 let (writes, replies): (Writes, Vec<_>) =
                     batch.drain(..).map(|(key, value, reply)| ((key, value), reply)).unzip();
-                let written = async { store.begin(Lock::Journal).await?.commit(writes).await }.await;
+                let written = async { transaction?.commit(writes).await }.await;
                 if let Err(error) = &written {
                     tracing::warn!(%error, "cannot write to the journal of pending orders");
                 }
@@ -51,17 +55,22 @@ impl Journal {
         (Self(changes), writer)
     }
 
-    /// The write is under way at once. The result says when it is durable.
-    pub fn put(
-        &self,
-        key: &Keyed,
-        unless: Option<Key>,
-        signed: Signed,
-    ) -> impl Future<Output = Result<(), Error>> + use<> {
-        let (at, (reply, answer)) = (row_key(key, unless.as_ref()), oneshot::channel());
+    /// Returns once the row is durable. If this is dropped before the write has begun, there is none.
+    pub async fn put(&self, key: &Keyed, unless: Option<Key>, signed: Signed) -> Result<(), Error> {
+        let (reply, answer) = oneshot::channel();
+        self.queue(key, unless, signed, Some(reply));
+        answer.await.unwrap_or_else(|_| Err(Error::Unavailable("the gateway is stopping".into())))
+    }
+
+    /// Gives a flight's row another request.
+    pub fn update(&self, flight: &Flight, signed: Signed) {
+        self.queue(&flight.key, flight.draft.unless.clone(), signed, None);
+    }
+
+    fn queue(&self, key: &Keyed, unless: Option<Key>, signed: Signed, reply: Option<Reply>) {
+        let at = row_key(key, unless.as_ref());
         let row = Row { written: epochal_client::now(), place: key.place.clone(), unless, signed };
-        _ = self.0.send((at, Some(codec::encode(&row)), Some(reply)));
-        async { answer.await.unwrap_or_else(|_| Err(Error::Unavailable("the gateway is stopping".into()))) }
+        _ = self.0.send((at, Some(codec::encode(&row)), reply));
     }
 
     pub fn delete(&self, flight: &Flight) {

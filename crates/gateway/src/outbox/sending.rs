@@ -202,12 +202,15 @@ impl Outbox {
             Unknown { code, .. } => code,
             _ => None,
         };
-        let call_off = |group: &Group| group.iter().for_each(|flight| flight.stage().is_called_off = true);
         match &error {
-            CalledOff(_) => call_off(group),
+            CalledOff(_) => group.iter().for_each(|flight| flight.stage().is_called_off = true),
             SequenceTaken(taker) => self.claims.on_taken(taker).await,
-            // A void may have had the sequence. If the request itself ran, the ledger answers the call-off as a repeat.
-            _ if is_missing(&error) && self.is_spent(&request).await => call_off(group),
+            // A void may have had the sequence, if a caller was told of it. If the request itself ran, the next is a repeat.
+            _ if is_missing(&error) && self.claims.is_spent(&request).await => {
+                for mut stage in group.iter().map(|flight| flight.stage()) {
+                    stage.is_called_off |= stage.is_journaled;
+                }
+            }
             // The validators may be wrong, so the old request may yet run.
             _ if code == Some(Code::WrongKey) && request.key() != self.signer.key.public() => {
                 self.claims.abandon(&request);
@@ -234,14 +237,8 @@ impl Outbox {
         None
     }
 
-    /// Whether a request's sequence is proved to be used or voided.
-    async fn is_spent(&self, request: &Request) -> bool {
-        let window = self.client.sequences(self.sender(), TIMEOUT).await;
-        window.is_ok_and(|window| window.floor > request.id().sequence)
-    }
-
     /// Lets the calls answer, and pauses. A gateway that cannot send learns only from the journal that a sibling has.
-    async fn stall(&self, group: &mut Group, why: String, sent: Option<&Request>) {
+    pub(super) async fn stall(&self, group: &mut Group, why: String, sent: Option<&Request>) {
         group.iter().for_each(|flight| flight.stall(why.clone()));
         sleep(STALL_GAP).await;
         for flight in &*group {

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::harness::{Api, Banks, payment, text, with};
 use super::postgres::Postgres;
 use super::siblings::{in_use, look_up, suspend};
-use crate::command::until;
+use crate::command::{succeeds, until};
 
 const BOOKED: &str = "store = 'store'\nkey_file = 'keys'";
 
@@ -126,4 +126,32 @@ fn a_key_that_is_called_off_never_pays_and_one_that_has_paid_is_not_called_off()
         assert_eq!((look_up(&api, "unknown"), banks.balance(10)), (410, 1_000_100));
         gateway.as_caller("other").post(200, "/v1/payments", "unknown", &rent);
     }
+}
+
+#[test]
+fn a_void_calls_a_pending_batch_off_while_its_gateway_is_down() {
+    let banks = Banks::start();
+    let [mut gateway] = in_use(&banks, |_| BOOKED.into());
+    let payments = Vec::from_iter((0..3).map(|nth| keyed(nth, payment("2", "10", "1.00"))));
+    let resume = suspend(&banks);
+    let pending = pay_all(&gateway.api(), "wait=0", &payments);
+    assert_eq!(statuses(&pending), [202; 3]);
+    gateway.kill();
+    resume();
+    let sequence = &pending[0]["order"]["sequence"];
+    succeeds(banks.path(), &format!("void client:0 {sequence} --key localnet/client.key"));
+    gateway.start();
+    let answers = pay_all(&gateway.api(), "wait=60", &payments);
+    assert_eq!((statuses(&answers), banks.balance(10)), (vec![402; 3], 1_000_000), "{answers:?}");
+}
+
+#[test]
+fn a_key_that_a_header_reads_as_another_does_not_pay_again_in_a_batch() {
+    let banks = Banks::start();
+    let gateway = banks.gateway(0);
+    let (api, rent, keys) = (gateway.api(), payment("2", "10", "1.00"), ["padded  ", " led", "\"quoted\""]);
+    keys.iter().for_each(|key| _ = api.post(200, "/v1/payments?wait=60", key, &rent));
+    let answers = pay_all(&api, "wait=60", &keys.map(|key| keyed(key, rent.clone())));
+    assert_eq!((statuses(&answers), banks.balance(10)), (vec![400; 3], 1_000_300), "{answers:?}");
+    assert_eq!(api.delete("padded%20%20"), 400, "it says that a key which has paid never will");
 }

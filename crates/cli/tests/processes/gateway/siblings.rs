@@ -9,7 +9,7 @@ use serde_json::Value;
 use super::harness::{Api, Banks, Gateway, payment};
 use super::iso20022::{one, post, send, statuses};
 use super::postgres::Postgres;
-use crate::command::{eventually, succeeds, until};
+use crate::command::{Child, eventually, succeeds, until};
 
 const PAY: &str = "/v1/payments";
 const PAY_AT_ONCE: &str = "/v1/payments?wait=0";
@@ -100,18 +100,55 @@ fn a_404_stops_the_request_of_a_gateway_that_has_died() {
     a_404_stops_what_a_dead_gateway_signed(|_| String::new());
 }
 
-#[test]
-fn a_look_up_waits_for_the_write_of_a_gateway_that_has_died_and_no_order_waits_for_either() {
-    let (banks, postgres) = (Banks::start(), Postgres::new());
-    let [mut doomed, other] = in_use(&banks, |_| postgres.setting());
+/// Gives an order whose call does not get its answer in time.
+fn give_up_on(gateway: &Gateway, key: &str) {
+    let impatient = Api { timeout: Duration::from_secs(1), ..gateway.api() };
+    _ = impatient.try_post(PAY_AT_ONCE, key, &rent());
+}
+
+/// Gives the order `slow`, whose write to the journal does not commit until the result is dropped.
+fn hold_up_a_write(postgres: &Postgres, gateway: &Gateway) -> Child {
     postgres.sql(
         "CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NULL; END $$;
          CREATE CONSTRAINT TRIGGER slow AFTER INSERT ON epochal_gateway INITIALLY DEFERRED
              FOR EACH ROW WHEN (position('slow' IN NEW.value) > 0) EXECUTE FUNCTION slow()",
     );
-    let (gate, resume) = (postgres.lock("7"), suspend(&banks));
-    _ = Api { timeout: Duration::from_secs(1), ..doomed.api() }.try_post(PAY_AT_ONCE, "slow", &rent());
-    until("its commit waits", || postgres.has_lock("objid = 7 AND NOT granted"));
+    let gate = postgres.lock("7");
+    until("its commit waits", || {
+        give_up_on(gateway, "slow");
+        postgres.has_lock("objid = 7 AND NOT granted")
+    });
+    gate
+}
+
+#[test]
+fn an_order_whose_caller_hung_up_before_it_was_stored_is_not_stored_after_a_404() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let [first, other] = in_use(&banks, |_| postgres.setting());
+    let resume = suspend(&banks);
+    let gate = hold_up_a_write(&postgres, &first);
+    give_up_on(&first, "queued");
+    // It has time to see that the call has ended.
+    thread::sleep(Duration::from_secs(2));
+    first.signal(Signal::STOP);
+    drop(gate);
+    resume();
+    let status = look_up(&other.api(), "queued");
+    first.signal(Signal::CONT);
+    // Its writes are in order, so the queued one is done with once this one is.
+    until("a later order is stored", || {
+        let key = format!("later-{}", epochal_client::now().0);
+        first.api().try_post(PAY_AT_ONCE, &key, &payment("4", "5", "1.00")).unwrap().0 == 202
+    });
+    assert_eq!(look_up(&other.api(), "queued"), status);
+}
+
+#[test]
+fn a_look_up_waits_for_the_write_of_a_gateway_that_has_died_and_no_order_waits_for_either() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let [mut doomed, other] = in_use(&banks, |_| postgres.setting());
+    let resume = suspend(&banks);
+    let gate = hold_up_a_write(&postgres, &doomed);
     doomed.kill();
     resume();
     thread::scope(|scope| {
