@@ -126,6 +126,17 @@ def test_no_key_of_486dc0ef_pays_again_although_its_outbox_was_left_out(
     assert (payer.pay("new").verdict, new.paid()) == ("done", PAID + 100)
 
 
+def test_another_import_after_an_export_frees_no_key_that_was_left_out(
+    net: Net, node: contextlib.ExitStack, command: Command
+) -> None:
+    """S901. The new network's log has none of the halves, and its ledger has all of them."""
+    assert import_keys(net, f"{outboxes(net)[0]} --profile {command.profile}")["left_out"] > 0
+    new = export(net, node)
+    import_keys(new, str(outboxes(net)[0]))
+    for payer in Command(new.home / "epochal.toml"), Command(new.profile("office")):
+        assert (is_refused_for(payer, "b-paid", "of an earlier network"), new.paid()) == (True, PAID)
+
+
 def export(old: Net, node: contextlib.ExitStack) -> Net:
     node.close()
     cosigner = tomllib.loads((old.home / "cosigner-0/cosigner.toml").read_text())["listen"]

@@ -3,10 +3,13 @@
 import contextlib
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import epochal
 import pytest
+from epochal import reference_of
+from epochal.request import sign_tagged
 from machine import free_ports, wait_until
 
 from clients import Client, Command
@@ -123,6 +126,35 @@ def test_an_import_ends_although_history_is_missing_and_frees_no_key(net: Net, p
         assert (found["settled"], found["unknown"]) == (1, 1)
         assert (position_of(payer, "rent"), payer.pay("wages", timeout=5).verdict) == (rent, "unknown")
         assert (payer.pay("tax", timeout=5).verdict, net.paid()) == ("done", before + 100)
+
+
+@pytest.mark.protocol(2)
+def test_an_import_passes_over_missing_history_only_after_a_waiver(net: Net, command: Command) -> None:
+    """S906. A node that rebuilds lacks receipts too. More are missing than the import reads at once."""
+    profile, sender = epochal.Profile.read(net.home / "epochal.toml"), epochal.Sender.client(0)
+
+    def pay_as_486dc0ef(names: list[str]) -> list[int]:
+        with epochal.Client(profile) as client, ThreadPoolExecutor(32) as pool:
+            key, network, requests = profile.open_key(), client.light_client.network, []
+            for sequence, name in enumerate(names, client.sequences(sender).next):
+                order = epochal.Transfers.of([epochal.Transfer(PAYER, PAYEE, 100, reference_of(name))])
+                requests.append(
+                    sign_tagged(key, network, sender, sequence, order, None, reference_of(name)[:8])
+                )
+            return [receipt.entry.position for receipt in pool.map(client.submit, requests)]
+
+    with serving(net.home):
+        pay_as_486dc0ef([str(nth) for nth in range(600)])
+    lose_history(net)
+    with serving(net.home):
+        [rent] = pay_as_486dc0ef(["rent"])
+        net.move_to_version(3)
+        before, first = net.paid(), command.run("outbox import --no-old-keys", timeout=5)
+        assert (command.pay("62").verdict, net.paid()) == ("unknown", before)
+        assert (first.verdict, "no history is waived" in first.said) == ("unknown", True)
+        net.run("governor waive-history 1 600 --as 0 --key governor.key")
+        found = import_keys(net, f"--no-old-keys --timeout 5s --profile {command.profile}")
+        assert (found["unread"] > 512, position_of(command, "rent"), net.paid()) == (True, rent, before)
 
 
 @pytest.mark.protocol(2)

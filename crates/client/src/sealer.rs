@@ -36,6 +36,7 @@ impl Series {
 /// Does what [`seal`] does for one sender, at a tenth of the cost and with ISO 20022 at a third of its length.
 ///
 /// Releases before protocol version 4 cannot open its seals, so use it only on a network that has reached that.
+/// An [`Outbox`](crate::Outbox) cannot tell whether two of them hold the same text, so give that only the seals of [`seal`].
 pub struct Sealer {
     network: NetworkId,
     sender: Sender,

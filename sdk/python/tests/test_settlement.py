@@ -575,3 +575,23 @@ def test_a_key_that_loses_every_race_is_not_said_to_have_failed(
     ):
         unlucky.submit_once(outbox, "a", payment)
     steady_client.submit_once(outbox, "a", payment)
+
+
+def test_a_question_about_a_keys_half_outlasts_many_lost_races(
+    steady_localnet: Localnet, steady_client: Client, serve: Serve, tmp_path: Path
+) -> None:
+    """S905. Six busy hosts of one client were enough to leave one new key in 25 unknown."""
+    net, other = steady_localnet, steady_localnet.signer(steady_client)
+
+    def overtaken(method: str, fields: Json) -> Json:
+        answer = net.forward(method, fields)
+        if method == "get_sequence" and answer.get("proof") and other.next_sequence < 25:
+            steady_client.submit(other.transfer(Transfer(0, 1, 1)))
+        return answer
+
+    key = SecretKey.read(net.folder / "client.key")
+    outbox = epochal.Outbox(tmp_path, steady_client.light_client.network, key, other.sender)
+    (next(tmp_path.iterdir()) / "ready").write_text("halves\n")
+    with Client(dataclasses.replace(net.profile, endpoints=[serve(overtaken)])) as unlucky:
+        paid = unlucky.submit_once(outbox, "a", Transfers.of([Transfer(0, 2, 1)]), deadline=120)
+    assert (paid.entry.outcome, other.next_sequence) == (epochal.Done(), 25)

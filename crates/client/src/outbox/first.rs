@@ -3,7 +3,7 @@
 //! It executes only the first request with a tag, and answers any other as [repeated](Outcome::Repeated). So a void with the tag
 //! calls a key off for good. A late one uses no key up, and is how an outbox asks what a key has.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use epochal_protocol::{KeyTag, Operation, Outcome, Request, RequestId, Sequence, Time};
@@ -209,6 +209,8 @@ impl Outbox {
     }
 
     /// Sends a void with that tag under a new sequence, and returns its own receipt.
+    ///
+    /// Other hosts' orders wait for no proof of the sequences, and so win most races. It therefore goes on for as long as `timeout`.
     pub(super) async fn send_void(
         &self,
         client: &Client,
@@ -216,7 +218,8 @@ impl Outbox {
         until: Option<Time>,
         timeout: Duration,
     ) -> Result<VerifiedReceipt, OutboxError> {
-        for _ in 0..=MAX_RACES {
+        let began = Instant::now();
+        for _ in (0..).take_while(|&races| races <= MAX_RACES || began.elapsed() < timeout) {
             let used = client.sequences(self.sender, timeout).await?;
             let mut claim = Claim::new(self, used)?;
             let id = RequestId { sender: self.sender, sequence: claim.sequence };

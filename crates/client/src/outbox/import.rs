@@ -20,7 +20,7 @@ use futures_util::future::{join_all, try_join_all};
 
 use super::first::{is_order_of, long_ago};
 use super::halves::{Half, tag_of_half};
-use super::past::Past;
+use super::past::{Past, check_is_waived};
 use super::readiness::Kept;
 use super::{
     BARRIER, MAX_RACES, Outbox, OutboxError, is_absent, key_of, lines, lost_every_race, reference_of,
@@ -207,10 +207,15 @@ impl Outbox {
         for batch in std::mem::take(&mut run.called_off).chunks(AT_ONCE) {
             run.enter(batch.iter().map(|old| (old, old.tag(), (Operation::Void, None))).collect()).await?;
         }
-        let kept = match self.check_is_ready() {
-            Ok(kept) => kept,
-            Err(_) if tags == TagsKept::Always => Kept::Whole,
-            Err(_) => run.enter_halves(used.next.max(used.floor).0, &given, read_before).await?,
+        // An import that has ended had other folders, and perhaps history that a waiver or an export has taken since. So its word stands.
+        let declared = match self.check_is_ready() {
+            Ok(kept) => Some(kept),
+            Err(_) => self.declared(client, timeout).await?,
+        };
+        let kept = match declared {
+            Some(kept) => kept,
+            None if tags == TagsKept::Always => Kept::Whole,
+            None => run.enter_halves(used.next.max(used.floor).0, &given, read_before).await?,
         };
         self.declare_all_imported(client, kept, timeout).await?;
         // Another import may have removed it.
@@ -332,10 +337,11 @@ impl Run<'_> {
                 }
             }
             // A credential that only pays may read neither proofs nor netted sets.
+            Err(Error::Declined { code: Code::Forbidden, .. }) => return Ok(Fate::Unknown),
             Err(
                 Error::Unknown { code: Some(Code::HistoryMissing), .. }
-                | Error::Declined { code: Code::HistoryMissing | Code::Forbidden, .. },
-            ) => return Ok(Fate::Unknown),
+                | Error::Declined { code: Code::HistoryMissing, .. },
+            ) => return Ok(check_is_waived(self.client, self.timeout).await.map(|()| Fate::Unknown)?),
             Err(error) => return Err(error.into()),
         };
         let (taker, time) = (taker.request(), taker.entry.time);
@@ -356,19 +362,11 @@ impl Run<'_> {
         given: &HashSet<(Sequence, Half)>,
         mut before: Option<Reading>,
     ) -> Result<Kept, OutboxError> {
-        let Self { outbox, client, timeout, .. } = *self;
-        let (sender, mut has_asked) = (outbox.sender, false);
+        let Self { outbox: &Outbox { sender, .. }, client, timeout, .. } = *self;
         let mut past = Past { client, sender, timeout, end: top, unread: 0, fenced: None };
         while past.end > 0 {
             let mut halves = past.read_on().await?;
             halves.retain(|it| !given.contains(it) && before.is_none_or(|read| it.0.0 >= read.top));
-            // An import that has ended may have been given folders that this one was not.
-            if !halves.is_empty()
-                && !std::mem::replace(&mut has_asked, true)
-                && let Some(kept) = outbox.declared(client, timeout).await?
-            {
-                return Ok(kept);
-            }
             self.found.left_out += halves.len() as u64;
             self.enter(Vec::from_iter(
                 halves.iter().map(|&(old, half)| ((), tag_of_half(half), import_by(sender, old))),

@@ -216,8 +216,7 @@ impl Outbox {
         if matches!(result, Err(Error::Declined { code: Code::WrongKey, .. }))
             && request.key() != self.key.public()
         {
-            let twin =
-                self.twin(idempotency_key, request).map_err(|error| Error::Usage(error.to_string()))?;
+            let twin = self.twin(idempotency_key, request).map_err(unknown)?;
             result = match client.submit(&twin, timeout).await {
                 Ok(_) | Err(Error::SequenceTaken(_)) => client.submit(request, timeout).await,
                 failed => failed,

@@ -7,6 +7,7 @@ use epochal_protocol::{Outcome, RequestId, Sender, Sequence};
 use futures_util::future::try_join_all;
 
 use super::halves::Half;
+use super::unknown;
 use crate::signer::NO_DEADLINE;
 use crate::{Client, Code, Error, VerifiedReceipt};
 
@@ -32,6 +33,17 @@ pub struct Past<'a> {
     pub fenced: Option<(u64, BTreeSet<u64>)>,
 }
 
+/// Fails unless the governors have waived some history. A node also lacks receipts while it rebuilds, and an import is for good.
+pub async fn check_is_waived(client: &Client, timeout: Duration) -> Result<(), Error> {
+    if client.waived(timeout).await?.is_empty() {
+        return Err(unknown(
+            "the nodes lack some of the sender's receipts, and no history is waived; import again once a node has them, or the \
+             governors have run `epochal governor waive-history`",
+        ));
+    }
+    Ok(())
+}
+
 impl Past<'_> {
     /// Reads a batch, and returns each half in it with its sequence.
     pub async fn read_on(&mut self) -> Result<Vec<(Sequence, Half)>, Error> {
@@ -40,8 +52,11 @@ impl Past<'_> {
         };
         let batch = Vec::from_iter((0..self.end).rev().filter(|it| !is_voided(it)).take(AT_ONCE));
         let found = self.read(&batch).await?;
-        self.end = batch.last().copied().unwrap_or(0);
         let missing = found.iter().filter(|it| matches!(it, Found::Missing)).count();
+        if missing > 0 {
+            check_is_waived(self.client, self.timeout).await?;
+        }
+        self.end = batch.last().copied().unwrap_or(0);
         self.unread += missing as u64;
         if missing == AT_ONCE {
             self.pass_missing().await?;
