@@ -8,6 +8,8 @@ import logging
 import os
 import pickle
 import socket
+import subprocess
+import sys
 import threading
 from dataclasses import replace
 from pathlib import Path
@@ -31,6 +33,7 @@ from epochal import (
     Transfers,
     messages,
 )
+from epochal.request import sign_tagged
 
 
 def test_each_message_has_the_number_that_the_rust_client_gives_it() -> None:
@@ -190,3 +193,82 @@ def test_an_outbox_signs_with_a_service_that_blocks_fails_and_calls_the_client(
         client.submit_once(outbox, "while it is down", payment)
     service.error = None
     assert client.submit_once(outbox, "while it is down", payment).entry.outcome == epochal.Done()
+
+
+def test_a_paid_key_is_unknown_and_not_unsent_while_its_signer_is_down(
+    steady_localnet: Localnet, steady_client: Client, tmp_path: Path
+) -> None:
+    """S902. `KeyUnusable` says that no sequence was used. To compare sealed details takes a signature."""
+    net, client, sender = steady_localnet, steady_client, Sender.client(0)
+    service, network = Service(net, client), client.light_client.network
+    service.may_sign.set()
+    key = json.loads(net.command("--json keygen --encryption details.key"))["encryption_key"]
+    net.command(f"member set-encryption-key {key} --as 0 --key operator-0.key")
+    client.seen = int(net.forward("get_status", {})["position"])
+
+    def pay() -> Receipt:
+        order = Transfers.of([Transfer(0, 1, 1, epochal.reference_of("rent"))])
+        sealed = epochal.seal(network, sender, order, b"Alice", client.directory(), (0, 0))
+        with Client(net.profile) as restarted:
+            return restarted.submit_once(epochal.Outbox(tmp_path, network, service, sender), "rent", sealed)
+
+    position = pay().entry.position
+    service.error = epochal.KeyUnusable("the token is away")
+    with pytest.raises(OutcomeUnknown, match=r"may have paid.*the token is away"):
+        pay()
+    service.error = None
+    assert pay().entry.position == position
+
+
+def test_a_stored_request_is_unknown_and_not_malformed_while_its_twin_cannot_be_signed(
+    steady_localnet: Localnet, steady_client: Client, tmp_path: Path
+) -> None:
+    """S904. The client's key was replaced while the request waited."""
+    net, client, sender = steady_localnet, steady_client, Sender.client(0)
+    network, order = client.light_client.network, Transfers.of([Transfer(0, 1, 1)])
+    stored = sign_tagged(
+        net.profile.open_key(), network, sender, 1, order, None, epochal.reference_of("rent")
+    )
+    new = json.loads(net.command("--json keygen new.key"))["proved_key"]
+    net.command(f"member rotate-client 0 {new} --as 0 --key operator-0.key")
+    (net.folder / "new.key").replace(net.folder / "client.key")
+    service = Service(net, client)
+    service.may_sign.set()
+    outbox = epochal.Outbox(tmp_path, network, service, sender)
+    (next(tmp_path.iterdir()) / f"{b'rent'.hex()}.request").write_bytes(bytes(stored))
+    service.error = ConnectionError("the service is down")
+    with pytest.raises(OutcomeUnknown, match="service is down"):
+        client.submit_once(outbox, "rent", order)
+    service.error = None
+    assert client.submit_once(outbox, "rent", order).entry.outcome == epochal.Done()
+
+
+AFTER_THE_MAIN_THREAD = """
+import sys, threading, epochal
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+class Service:
+    key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(open("client.key").read()))
+    public, sign = key.public_key().public_bytes_raw(), staticmethod(key.sign)
+
+def pay():
+    threading.main_thread().join()
+    try:
+        payment = epochal.Transfers.of([epochal.Transfer(0, 1, 1)])
+        print(client.submit_once(outbox, "late", payment).entry.outcome)
+    except epochal.KeyUnusable as error:
+        print(error)
+
+client = epochal.Client(epochal.Profile.read("epochal.toml"))
+outbox = epochal.Outbox(sys.argv[1], client.light_client.network, Service(), epochal.Sender.client(0))
+threading.Thread(target=pay).start()
+"""
+
+
+def test_a_thread_that_outlives_the_main_one_does_not_wait_for_ever_for_a_signature(
+    localnet: Localnet, tmp_path: Path
+) -> None:
+    """S903. Executors then take no work. Some Pythons start no thread either."""
+    words = [sys.executable, "-c", AFTER_THE_MAIN_THREAD, str(tmp_path)]
+    printed = subprocess.check_output(words, cwd=localnet.folder, text=True, timeout=60)
+    assert printed == "Done()\n" or "can't create new thread" in printed

@@ -5,6 +5,7 @@ import itertools
 import logging
 import os
 import struct
+import threading
 import weakref
 from collections.abc import Callable
 from typing import Any
@@ -133,19 +134,25 @@ class Connection:
                 self._end(rest)
 
     def _sign(self, question: int, key: int, message: bytes) -> None:
-        """The key may block, so it signs on another thread, which replies by itself."""
+        """The key may block, so it signs on another thread. The outbox is locked until it replies."""
         outbox, core = self.outboxes.get(key), self._core
+
+        def reply(kind: In, rest: bytes) -> None:
+            core.send(b"\1\0\0\0" + kind + encode(question, U64) + rest)
 
         def sign() -> None:
             try:
                 if outbox is None:
                     raise LookupError("its call was given up")
-                reply = In.SIGNED + encode(question, U64) + BYTES.write(outbox._sign(message))
+                reply(In.SIGNED, BYTES.write(outbox._sign(message)))
             except BaseException as error:
-                reply = In.NOT_SIGNED + encode(question, U64) + encode(repr(error))
-            core.send(b"\1\0\0\0" + reply)
+                reply(In.NOT_SIGNED, encode(repr(error)))
 
-        asyncio.get_running_loop().run_in_executor(None, sign)
+        try:
+            # An executor takes no work once the main thread has ended, and the loop's own may be full.
+            threading.Thread(target=sign, name="epochal-signer", daemon=False).start()
+        except RuntimeError as error:
+            reply(In.NOT_SIGNED, encode(repr(error)))
 
     def _end(self, failure: bytes) -> None:
         self._ended = failure

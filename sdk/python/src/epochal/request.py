@@ -186,7 +186,10 @@ class ExternalKey(Protocol):
     def public(self) -> bytes: ...
 
     def sign(self, message: bytes, /) -> bytes:
-        """Signs exactly these bytes with plain Ed25519 (RFC 8032). It may block."""
+        """Signs exactly these bytes with plain Ed25519 (RFC 8032). It may block.
+
+        The same bytes must always get the same signature. Log none, since an outbox uses one as a secret.
+        """
 
 
 SigningKey = SecretKey | ExternalKey

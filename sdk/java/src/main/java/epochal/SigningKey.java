@@ -10,6 +10,10 @@ public interface SigningKey {
     /** Returns the half that your bank registers. */
     Bytes publicKey();
 
-    /** Signs exactly these bytes with plain Ed25519 (RFC 8032). It may block, and several threads may call it. */
+    /**
+     * Signs exactly these bytes with plain Ed25519 (RFC 8032). It may block, and several threads may call it.
+     *
+     * <p>The same bytes must always get the same signature. Log none: that for the purpose {@code outbox} is a secret.
+     */
     byte[] sign(byte[] message);
 }
