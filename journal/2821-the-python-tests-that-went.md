@@ -54,4 +54,5 @@ These changed.
 | `test_files`: UTF-16 | A profile or a token with a byte order mark is now read, as by the command |
 | `test_vectors`: no byte of a balance can be changed | Moved to `crates/ledger/tests/vectors` |
 | `test_vectors`: a trailer of a wrong length | 28 bytes, where 32 become a request with many tags in protocol version 4 |
+| `test_tls`: an issuing authority | The node's certificate has `CA:FALSE`, since the Rust client refuses any other. A real client must send gRPC's preface, where the test used the SDK's context |
 | `test_keys` | It loads the module with `python-pkcs11` before it opens a key |

@@ -29,7 +29,7 @@ These have no successor that is as strict.
 
 | Java's test | Why |
 |---|---|
-| `OddNameTrustTest`, and `FilesTest`: a name with an underscore is reached | They guarded a way round the JDK, with a trust manager of its own. Rustls takes such names with its ordinary checks. `transport/connection.rs` has a test that such a name gets a channel. It cannot connect, since no test can add a name to the system's resolver |
+| `OddNameTrustTest`, and `FilesTest`: a name with an underscore is reached | They guarded a way round the JDK, with a trust manager of its own. Rustls takes such names with its ordinary checks. `transport/connection.rs` has a test that such a name gets a channel. It does not connect. Python's `test_odd_names.py` does, through the same client |
 | `VectorsTest`: no dependency has native code, and `KeysTest`: a program without the optional wrapper | The SDK has no dependency |
 
 These changed.
@@ -37,7 +37,7 @@ These changed.
 | Test | Change |
 |---|---|
 | `Proxy`, and `DistantTest`'s validators | The Rust client reads even one balance in a batch, so lies about a lone balance would never have been told. `BalanceBatches` tells each of them inside the batch |
-| `Proxy` | It asks for feeds and statements with a proof for each entry, which is the form that the tests forge |
+| `Proxy` | It asks for feeds and statements with a proof for each entry, which is the form that the tests forge. Python's `test_shared_proofs.py` forges the other |
 | `TlsTest` | Its certificates have `CA:FALSE`, as the runbook's do. It signs the token for another endpoint itself, and first shows that one signed so is taken |
 | `KeysTest` | The Rust client's words for a module that is missing. Its own way into the module now prints a banner |
 | `RenewalTest`, `FarSequenceTest` | They write the renewal's file, and declare the proof that they forge, themselves |

@@ -804,6 +804,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2840 | [Java on the Rust client](2840-java-on-the-rust-client.md) | Measured |
 | 2841 | [The Java tests that went with its own transport](2841-the-java-tests-that-went.md) | |
 | 2905 | [Trying to make a key pay twice](2905-trying-to-make-a-key-pay-twice.md) | |
+| 2915 | [Testing the SDKs on the Rust client](2915-testing-the-sdks-on-the-rust-client.md) | |
 
 ## Where the replaced designs are
 
