@@ -17,6 +17,7 @@ Reading found all four. The random runs found none, since each needs one particu
 
 - **JSON under faults.** Three gateways raced single calls, batches, look-ups and `DELETE`s under the same keys, with equal and with different orders. Gateways, PostgreSQL and validators were killed, frozen and halted, and key files deleted.
   Six runs had 20,175 keys: with permanent tags, with key files, with a move between them, and on shared and separate stores. Every answer agreed with the statement. No key paid twice, every 202 got its outcome unasked, and no 404 was false.
+- **Stores that go back.** Two more such runs, with 6,721 keys, also put PostgreSQL back to an old copy, and gave gateways old, copied and damaged key files. No key paid twice or changed its outcome.
 - **ISO 20022 under faults.** Two gateways of each bank raced about 400 payments, and their answers and returns, against repeats, changed amounts and malformed twins. Each status agreed with the statement, with permanent tags and with key files.
 - **An upgrade.** A store of 486dc0ef had paid, refused and pending keys. Each kept its answer through the import, the move to protocol version 4 and to key files, and on an empty store.
 - **A full window.** One gateway restarted 110 times, and so claimed its way through the window, beside an idle and a frozen one. No order took a second.
