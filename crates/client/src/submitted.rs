@@ -19,7 +19,9 @@ pub struct Submitted {
     requests: Vec<Option<Request>>,
     route: Route,
     deadline: Duration,
-    began: Option<Instant>,
+    /// When the caller first asked, and later when it asked for the outcomes that are `unkept`. The disk's deadline runs from then,
+    /// since a caller that comes late has given the disk no time.
+    asked: Option<Instant>,
     /// `None` until the client has admitted them.
     calls: Option<Calls<Submission>>,
     /// Outcomes that wait for the disk to have their position.
@@ -45,6 +47,7 @@ impl Client {
     /// each, so it is the cheapest way to send many.
     ///
     /// They begin, and the deadline with them, when the first outcome is asked for. All are then queued before any is sent.
+    /// The deadline holds however slowly the outcomes are taken, and a receipt that came in time waits for its caller.
     pub fn submit_all(&self, requests: Vec<Request>, deadline: Duration) -> Submitted {
         Submitted::new(self.clone(), requests, Route::Usual, deadline)
     }
@@ -73,7 +76,7 @@ impl Client {
 impl Submitted {
     fn new(client: Client, requests: Vec<Request>, route: Route, deadline: Duration) -> Self {
         let requests = requests.into_iter().map(Some).collect();
-        Self { client, requests, route, deadline, began: None, calls: None, unkept: Vec::new() }
+        Self { client, requests, route, deadline, asked: None, calls: None, unkept: Vec::new() }
     }
 
     /// Waits for some outcomes, and gives all that are ready, each with the index of its request. Each is what
@@ -81,6 +84,7 @@ impl Submitted {
     ///
     /// It is cancel safe: if its future is dropped, no outcome is lost.
     pub async fn next(&mut self) -> Option<Vec<(usize, Result<VerifiedReceipt, Error>)>> {
+        let asked = Instant::now();
         if self.calls.is_none()
             && let Err(error) = self.begin().await
         {
@@ -92,10 +96,11 @@ impl Submitted {
         self.client.verifier().poll_if_due();
         if self.unkept.is_empty() {
             self.unkept = self.calls.as_mut()?.next().await?;
+            self.asked = Some(asked);
         }
         let has_receipt = self.unkept.iter().any(|(_, outcome)| outcome.is_ok());
-        let (began, deadline) = (self.began?, self.deadline);
-        let kept = if has_receipt { self.client.keep_verified(began, deadline).await } else { Ok(()) };
+        let (asked, deadline) = (self.asked?, self.deadline);
+        let kept = if has_receipt { self.client.keep_verified(asked, deadline).await } else { Ok(()) };
         let outcomes = std::mem::take(&mut self.unkept);
         // One look at the fence serves for all, unless a renewal has come or trust has failed.
         let oldest = outcomes.iter().map(|(_, outcome)| verified_at(outcome)).min()?;
@@ -129,7 +134,7 @@ impl Submitted {
     }
 
     async fn begin(&mut self) -> Result<(), Error> {
-        let began = *self.began.get_or_insert_with(Instant::now);
+        let began = *self.asked.get_or_insert_with(Instant::now);
         self.client.admit(self.deadline.saturating_sub(began.elapsed())).await?;
         let (seen, left) = (self.client.seen(), self.deadline.saturating_sub(began.elapsed()));
         let calls = self.requests.iter().map(|request| Some(Submission { request: request.clone()?, seen }));

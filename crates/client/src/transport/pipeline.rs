@@ -4,8 +4,8 @@
 //! takes the lock and carries out the actions that follow. Calls that begin together share one turn at that lock, one
 //! deadline and one inbox, so a single call is only the smallest case.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::future::poll_fn;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -51,6 +51,8 @@ struct State<M: Method> {
     has_endpoints: bool,
     calls: ByTag<Call<M>>,
     by_key: HashMap<Key, Tag, foldhash::fast::RandomState>,
+    /// The groups of several calls, by their expiry. The caller of one may be busy with an outcome when its deadline passes.
+    lists: BTreeMap<(Instant, usize), Group<M::Answer>>,
     lanes: Vec<Lane<M>>,
     lanes_opened: u64,
     /// The latest reason that any validator gave, and the latest stream to fail. They explain calls that have queued here.
@@ -102,24 +104,37 @@ struct Timer {
 /// Calls that began together. Dropping it cancels those that no other caller wants.
 pub struct Calls<M: Method> {
     pipeline: Arc<Pipeline<M>>,
-    inbox: Arc<Inbox<M::Answer>>,
-    /// The tag of each, until its outcome has been taken.
-    tags: Vec<Option<Tag>>,
+    /// A call leaves it once its outcome has been taken.
+    group: Group<M::Answer>,
     open: usize,
-    began: Time,
     expiry: Instant,
+}
+
+/// The tags of calls that began together, and where their outcomes go.
+#[derive(Clone)]
+struct Group<A> {
+    inbox: Arc<Inbox<A>>,
+    tags: Vec<Option<Tag>>,
+    began: Time,
+}
+
+impl<A> Group<A> {
+    fn calls(&self) -> impl Iterator<Item = (Tag, Caller<A>)> {
+        let open = self.tags.iter().enumerate().filter_map(|(index, tag)| Some(((*tag)?, index)));
+        open.map(|(tag, index)| (tag, Caller { inbox: self.inbox.clone(), index }))
+    }
 }
 
 impl<M: Method> Calls<M> {
     /// Waits for some outcomes, and takes all that are ready. It is cancel safe.
     pub async fn next(&mut self) -> Option<Outcomes<M::Answer>> {
         while self.open > 0 {
-            let ready = timeout_at(self.expiry, poll_fn(|context| self.inbox.poll_take(context))).await;
+            let ready = timeout_at(self.expiry, poll_fn(|context| self.group.inbox.poll_take(context))).await;
             let Ok(mut outcomes) = ready else {
-                self.expire();
+                self.pipeline.state.lock().expire(&self.group);
                 continue;
             };
-            outcomes.retain(|(index, _)| self.tags[*index].take().is_some());
+            outcomes.retain(|(index, _)| self.group.tags[*index].take().is_some());
             self.open -= outcomes.len();
             if !outcomes.is_empty() {
                 return Some(outcomes);
@@ -130,34 +145,26 @@ impl<M: Method> Calls<M> {
 
     /// Gives up the call at this index, which then has no outcome.
     pub fn cancel(&mut self, index: usize) {
-        if let Some(tag) = self.tags.get_mut(index).and_then(Option::take) {
+        if let Some(tag) = self.group.tags.get_mut(index).and_then(Option::take) {
             self.open -= 1;
-            self.pipeline.state.lock().leave(tag, &Caller { inbox: self.inbox.clone(), index });
+            self.pipeline.state.lock().leave(tag, &Caller { inbox: self.group.inbox.clone(), index });
         }
     }
 
-    fn open_calls(&self) -> impl Iterator<Item = (Tag, Caller<M::Answer>)> {
-        let open = self.tags.iter().enumerate().filter_map(|(index, tag)| Some(((*tag)?, index)));
-        open.map(|(tag, index)| (tag, Caller { inbox: self.inbox.clone(), index }))
-    }
-
-    /// Afterwards the inbox has an outcome for every open call.
-    fn expire(&self) {
-        let mut state = self.pipeline.state.lock();
-        for (tag, caller) in self.open_calls() {
-            if let Some(error) = state.why_expired(tag, self.began) {
-                state.leave(tag, &caller);
-                caller.tell(Err(error));
-            }
-        }
+    /// Its key among the pipeline's lists, unless it is a single call.
+    fn list_key(&self) -> Option<(Instant, usize)> {
+        (self.group.tags.len() > 1).then(|| (self.expiry, Arc::as_ptr(&self.group.inbox).addr()))
     }
 }
 
 impl<M: Method> Drop for Calls<M> {
     fn drop(&mut self) {
+        if let Some(key) = self.list_key() {
+            self.pipeline.state.lock().lists.remove(&key);
+        }
         if self.open > 0 {
             let mut state = self.pipeline.state.lock();
-            self.open_calls().for_each(|(tag, caller)| state.leave(tag, &caller));
+            self.group.calls().for_each(|(tag, caller)| state.leave(tag, &caller));
         }
     }
 }
@@ -169,6 +176,7 @@ impl<M: Method> Pipeline<M> {
             has_endpoints: false,
             calls: ByTag::default(),
             by_key: HashMap::default(),
+            lists: BTreeMap::new(),
             lanes: Vec::new(),
             lanes_opened: 0,
             refusal: Delay::default(),
@@ -224,11 +232,17 @@ impl<M: Method> Pipeline<M> {
             }
         }
         let (open, expiry) = (tags.iter().flatten().count(), clock::expiry(now, deadline));
-        Ok(Calls { pipeline: self.clone(), inbox, tags, open, began: now, expiry })
+        let calls = Calls { pipeline: self.clone(), group: Group { inbox, tags, began: now }, open, expiry };
+        state.lists.extend(calls.list_key().map(|key| (key, calls.group.clone())));
+        Ok(calls)
     }
 
     /// Carries out all that the policy wants done, and sets the timer.
     fn drive(self: &Arc<Self>, state: &mut State<M>, now: Time) {
+        while let Some(list) = state.lists.first_entry().filter(|it| it.key().0 <= clock::instant_of(now)) {
+            let group = list.remove();
+            state.expire(&group);
+        }
         while let Some(action) = state.policy.poll(now) {
             match action {
                 Action::Send(target, tag) => self.send(state, now, target, tag),
@@ -334,6 +348,16 @@ impl<M: Method> State<M> {
     fn leave(&mut self, tag: Tag, caller: &Caller<M::Answer>) {
         if self.calls.get_mut(tag).is_some_and(|call| !call.callers.leave(caller)) {
             self.remove(tag);
+        }
+    }
+
+    /// Afterwards the group's inbox has had an outcome for each of its calls.
+    fn expire(&mut self, group: &Group<M::Answer>) {
+        for (tag, caller) in group.calls() {
+            if let Some(error) = self.why_expired(tag, group.began) {
+                self.leave(tag, &caller);
+                caller.tell(Err(error));
+            }
         }
     }
 

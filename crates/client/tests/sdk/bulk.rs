@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use epochal_client::{Client, Error, Options, Signer, Stage};
 use epochal_protocol::{ClientId, Operation, Request, SecretKey, Sender, Sequence, Time};
+use futures_util::FutureExt;
 
 use crate::history::NETWORK;
 use crate::validator::Conduct;
@@ -94,4 +95,40 @@ async fn a_call_that_cannot_begin_fails_each_request_once_and_an_empty_one_ends_
     let outcomes = nowhere.submit_all(requests(&scene, 2), DEADLINE).all().await;
     assert!(matches!(outcomes[..], [Err(Error::Usage(_)), Err(Error::Usage(_))]));
     assert!(scene.client(0).submit_all(Vec::new(), DEADLINE).next().await.is_none());
+}
+
+/// Q902. Its caller was busy with other work.
+#[tokio::test]
+async fn a_receipt_that_came_in_time_is_given_though_its_caller_asks_after_the_deadline() {
+    let (scene, folder, deadline) = (Scene::new(1), tempfile::tempdir().unwrap(), Duration::from_secs(3));
+    let client = scene.client(0);
+    client.keep_position_beside(&folder.path().join("epochal.trust"));
+    let mut submitted = client.submit_all(requests(&scene, 10), deadline);
+    assert!(submitted.next().now_or_never().is_none() && client.submission_gauges().open == 10);
+    until(|| client.submission_gauges().open == 0).await;
+    tokio::time::sleep(deadline).await;
+    let outcomes = submitted.all().await;
+    assert!(outcomes.len() == 10 && outcomes.iter().all(Result::is_ok), "{:?}", outcomes[0]);
+}
+
+/// Q903. An outcome is ready when this caller asks, so it never has to wait.
+#[tokio::test]
+async fn nothing_is_sent_after_its_deadline_though_its_caller_is_slower_than_its_receipts() {
+    let (scene, deadline) = (Scene::new(1), Duration::from_secs(3));
+    let (client, sent) = (scene.client(0), requests(&scene, 150));
+    scene.validators[0].behave(Conduct::Holds(100));
+    client.submit(&sent[0], DEADLINE).await.unwrap();
+    scene.chain.lock().stalled = true;
+    let mut submitted = client.submit_all(sent.clone(), deadline);
+    assert!(submitted.next().now_or_never().is_none());
+    until(|| client.submission_gauges().open == 149).await;
+    tokio::time::sleep(deadline + Duration::from_millis(500)).await;
+    scene.validators[0].behave(Conduct::Honest);
+    scene.chain.lock().stalled = false;
+    client.submit(&scene.request(), DEADLINE).await.unwrap();
+
+    assert!(scene.history().entries.iter().all(|entry| !entry.uses(sent[149].id())), "it was sent late");
+    let outcomes = submitted.all().await;
+    assert!(outcomes.len() == 150 && outcomes[0].is_ok());
+    assert!(matches!(outcomes[149], Err(Error::Unknown { stage: Stage::NotSent, .. })));
 }
