@@ -12,8 +12,8 @@ use std::ops::RangeBounds;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::codec::{self, Malformed};
 use epochal_protocol::{
-    BlsKey, CertifiedCheckpoint, Checkpoint, ENDORSED_FROM_VERSION, Epoch, Mask, PublicKey, QuorumSignature,
-    Request, VotingKey, VotingSecret,
+    BlsKey, CertifiedCheckpoint, Checkpoint, ENDORSED_FROM_VERSION, Epoch, Hash, Mask, NetworkId, PublicKey,
+    QuorumSignature, Request, Signature, SigningDomain, VotingKey, VotingSecret,
 };
 use zeroize::Zeroizing;
 
@@ -35,7 +35,7 @@ pub struct Keyring {
 /// What a validator keeps from when it stands down after a disaster until it is seated again.
 #[derive(Clone, Debug)]
 pub struct Standby {
-    /// The key that it offers for a recovery checkpoint. It signs nothing until a checkpoint names it.
+    /// The key that it offers for a recovery checkpoint. It signs nothing but its report until a checkpoint names it.
     pub(crate) secret: VotingSecret,
     erased: Vec<VotingKey>,
 }
@@ -44,6 +44,11 @@ impl Standby {
     /// The key that is offered.
     pub fn key(&self) -> VotingKey {
         self.secret.public()
+    }
+
+    /// Signs the digest of the report that offers this key. A copy of the home cannot, since it has the key only masked.
+    pub fn sign_report(&self, network: NetworkId, digest: Hash) -> Signature {
+        self.secret.sign(network, SigningDomain::Report, &digest.0)
     }
 
     /// The keys that were erased on standing down. The signing record covers all that they ever signed.

@@ -49,5 +49,5 @@ pub use error::Error;
 pub use export::Export;
 pub use opening::{BadOpening, Heir, Opening, OpeningAccount, ReleasedStake};
 pub use recovery::{Approved, Plan, Recovery, Survivor};
-pub use report::{CosignerLink, Report, ReportOptions, SignedReport, stand_down};
+pub use report::{CosignerLink, Report, ReportOptions, SignedReport, Voucher, stand_down};
 pub use tally::Tally;

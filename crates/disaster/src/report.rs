@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::cosigning::{self, Answer, Pairing, Request};
 use epochal_consensus::{Keyring, Safety};
 use epochal_protocol::{
-    Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, Endorsement, Entry, Epoch, Invalid,
+    Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, Endorsement, Entry, Epoch, Hash, Invalid,
     KeyOffer, NetworkId, Position, PublicKey, Qc, QuorumSignature, SecretKey, SeededRng, Signature,
     SignedMessage, SigningDomain, Time, VotingKey,
 };
@@ -60,8 +60,27 @@ pub struct SignedReport {
     pub report: Report,
     /// The signature on its digest, by its node key.
     pub signature: Signature,
-    /// The word of its cosigner or its operator for the key that it offers. A copy of a home can give neither.
-    pub endorsement: Option<Endorsement>,
+    /// The word of its cosigner or its operator for all that it says. A copy of a home can give neither.
+    pub voucher: Option<Voucher>,
+}
+
+/// Somebody's word for one report. Reports are public, so it must cover the whole, or a thief could move it to one of his own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "a report has one, and is far larger")]
+pub enum Voucher {
+    /// A cosigner's endorsement of the key that is offered, and that key's signature on the report's digest.
+    Cosigner(Endorsement, Signature),
+    /// An operator's key, and its signature on the report's digest.
+    Operator(PublicKey, Signature),
+}
+
+impl Voucher {
+    pub(crate) fn by(self) -> PublicKey {
+        match self {
+            Self::Cosigner(endorsement, _) => endorsement.cosigner,
+            Self::Operator(key, _) => key,
+        }
+    }
 }
 
 impl Report {
@@ -78,9 +97,16 @@ impl Report {
 
     /// Signs the report.
     pub fn sign(self, node_key: &SecretKey) -> SignedReport {
-        let network = self.checkpoint.checkpoint.network;
-        let signature = node_key.sign(network, SigningDomain::Report, &Domain::REPORT.digest(&self).0);
-        SignedReport { report: self, signature, endorsement: None }
+        let signature = node_key.sign(self.network(), SigningDomain::Report, &self.digest().0);
+        SignedReport { report: self, signature, voucher: None }
+    }
+
+    fn network(&self) -> NetworkId {
+        self.checkpoint.checkpoint.network
+    }
+
+    fn digest(&self) -> Hash {
+        Domain::REPORT.digest(self)
     }
 }
 
@@ -91,24 +117,29 @@ impl SignedReport {
         operator_key: PublicKey,
         sign: impl FnOnce(NetworkId, SigningDomain, &[u8]) -> Result<Signature, E>,
     ) -> Result<Self, E> {
-        let Report { node_key, offer, checkpoint, .. } = &self.report;
-        let purpose = KeyOffer::Recovery(checkpoint.checkpoint.network, *node_key);
-        Ok(Self { endorsement: Some(Endorsement::sign_with(operator_key, *offer, purpose, sign)?), ..self })
+        let signature = sign(self.report.network(), SigningDomain::Report, &self.report.digest().0)?;
+        Ok(Self { voucher: Some(Voucher::Operator(operator_key, signature)), ..self })
     }
 
     /// Checks the signatures, the offer and the payloads. Certificates are checked when they are used.
     pub(crate) fn verify(&self, network: NetworkId) -> Result<&Report, Error> {
-        let Self { report, signature, endorsement } = self;
-        let message = &Domain::REPORT.digest(report).0;
-        let signed = SignedMessage { key: report.node_key, message, signature: *signature };
-        let flaw = if !signed.holds(network, SigningDomain::Report) {
+        let Self { report, signature, voucher } = self;
+        let message = &report.digest().0;
+        let is_signed =
+            |key, signature| SignedMessage { key, message, signature }.holds(network, SigningDomain::Report);
+        let holds = |voucher| match voucher {
+            Voucher::Cosigner(endorsement, signature) => {
+                endorsement.holds(report.offer, KeyOffer::Recovery(network, report.node_key))
+                    && is_signed(report.offer.ed25519, signature)
+            }
+            Voucher::Operator(key, signature) => is_signed(key, signature),
+        };
+        let flaw = if !is_signed(report.node_key, *signature) {
             Invalid::Signature
         } else if !report.offer.is_offered_by(&report.possession, network, report.node_key) {
             Invalid::Shape("it does not hold the key that it offers")
-        } else if endorsement
-            .is_some_and(|it| !it.holds(report.offer, KeyOffer::Recovery(network, report.node_key)))
-        {
-            Invalid::Shape("its endorsement is not of the key that it offers")
+        } else if !voucher.is_none_or(holds) {
+            Invalid::Shape("it is not the report that was vouched for")
         } else if report.blocks.iter().any(|block| block.payload.hash() != block.header().payload_hash) {
             Invalid::Shape("a payload is not its block's")
         } else {
@@ -190,7 +221,9 @@ pub fn stand_down(
             report.earlier = read_closes(store, &report.entries, report.checkpoint.checkpoint.epoch())?;
         }
     }
-    Ok(SignedReport { endorsement, ..report.sign(node_key) })
+    let voucher =
+        endorsement.map(|it| Voucher::Cosigner(it, standby.sign_report(report.network(), report.digest())));
+    Ok(SignedReport { voucher, ..report.sign(node_key) })
 }
 
 /// Whether the keyring has this key, to sign with or as its standby.

@@ -1,7 +1,7 @@
 //! Tells a bank's own report from one that a thief has made with a copy of its home.
 //!
-//! Both have the node key's signature. So from protocol version 4, a report makes a witness and takes a seat only if its key
-//! is endorsed by the cosigner that the ledger knows, or by the operator. `spec/handover/src/endorsing.rs` is the model.
+//! Both have the node key's signature. So from protocol version 4, a report makes a witness and takes a seat only if the cosigner
+//! that the ledger knows vouches for it, or the operator does. `spec/handover/src/endorsing.rs` is the model.
 
 use std::collections::BTreeMap;
 
@@ -10,13 +10,13 @@ use epochal_protocol::{ENDORSED_FROM_VERSION, MemberId, PublicKey, Seat};
 
 use crate::{Report, SignedReport};
 
-/// Who has endorsed the report of each node key.
+/// Who has vouched for the report of each node key.
 pub struct Endorsers(BTreeMap<PublicKey, PublicKey>);
 
 impl Endorsers {
     /// The reports must have been verified.
     pub fn of(reports: &[SignedReport]) -> Self {
-        let endorser = |signed: &SignedReport| Some((signed.report.node_key, signed.endorsement?.cosigner));
+        let endorser = |signed: &SignedReport| Some((signed.report.node_key, signed.voucher?.by()));
         Self(reports.iter().filter_map(endorser).collect())
     }
 

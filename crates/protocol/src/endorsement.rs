@@ -1,7 +1,5 @@
 //! A cosigner's word that it holds half of a voting key. Nothing else tells a split key from one that a thief has whole.
 
-use std::convert::Infallible;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -36,21 +34,9 @@ pub struct Introduction {
 impl Endorsement {
     /// Endorses a key. A cosigner does so only for one whose other half it has made itself.
     pub fn sign(cosigner: &SecretKey, key: VotingKey, offer: KeyOffer) -> Self {
-        let sign =
-            |network, domain, message: &[u8]| Ok::<_, Infallible>(cosigner.sign(network, domain, message));
-        let Ok(endorsement) = Self::sign_with(cosigner.public(), key, offer, sign);
-        endorsement
-    }
-
-    /// The same with a key that may be in a hardware module. After a disaster, an operator endorses in place of a cosigner.
-    pub fn sign_with<E>(
-        signer: PublicKey,
-        key: VotingKey,
-        offer: KeyOffer,
-        sign: impl FnOnce(NetworkId, SigningDomain, &[u8]) -> Result<Signature, E>,
-    ) -> Result<Self, E> {
-        let signature = sign(NetworkId::ZERO, SigningDomain::Endorsement, &codec::encode(&(key, offer)))?;
-        Ok(Self { cosigner: signer, signature, introduction: None })
+        let signature =
+            cosigner.sign(NetworkId::ZERO, SigningDomain::Endorsement, &codec::encode(&(key, offer)));
+        Self { cosigner: cosigner.public(), signature, introduction: None }
     }
 
     /// Whether the cosigner that it names has signed this key and offer. The introduction is not checked here.

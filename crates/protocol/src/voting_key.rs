@@ -365,12 +365,7 @@ impl VotingSecret {
     }
 
     /// Signs with the Ed25519 key, which the node has whole unless it [is masked](Self::is_masked).
-    pub(crate) fn sign(
-        &self,
-        network: NetworkId,
-        signing_domain: SigningDomain,
-        message: &[u8],
-    ) -> Signature {
+    pub fn sign(&self, network: NetworkId, signing_domain: SigningDomain, message: &[u8]) -> Signature {
         wiping_stack(|| self.0.ed25519.sign(network, signing_domain, message))
     }
 }

@@ -172,7 +172,7 @@ impl Command {
 }
 
 fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Result<()> {
-    files::check_replaceable(out, SignedReport::MAGIC)?;
+    files::check_replaceable(out, SignedReport::kind_and_format().0)?;
     let StoppedNode { store, recovered, trust, lock: _lock } = home.open_stopped()?;
     let mut cosigner = home.reach_cosigner()?;
     let link = CosignerLink {

@@ -15,10 +15,15 @@ pub trait Paper: BorshSerialize + BorshDeserialize {
     const COMMAND: &str;
     const MAGIC: &[u8];
     const MAGIC_1: &[u8];
-    /// Format 1, which has no endorsements.
+    /// Format 1, in which nobody vouches for a report.
     type Format1: BorshDeserialize;
 
     fn from_format_1(old: Self::Format1) -> Self;
+
+    /// The two parts of the magic. A file of the same kind may be replaced, whatever its format.
+    fn kind_and_format() -> (&'static [u8], &'static [u8]) {
+        Self::MAGIC.split_at(format!("epochal {} ", Self::COMMAND).len())
+    }
 }
 
 impl Paper for SignedReport {
@@ -28,7 +33,7 @@ impl Paper for SignedReport {
     type Format1 = (Report, Signature);
 
     fn from_format_1((report, signature): Self::Format1) -> Self {
-        Self { report, signature, endorsement: None }
+        Self { report, signature, voucher: None }
     }
 }
 
@@ -68,5 +73,6 @@ pub fn read<T: Paper>(path: &Path) -> Result<T> {
 }
 
 pub fn write<T: Paper>(path: &Path, value: &T) -> Result<()> {
-    files::write_bytes(path, T::MAGIC, &codec::encode(value))
+    let (kind, format) = T::kind_and_format();
+    files::write_bytes(path, kind, &[format, &codec::encode(value)].concat())
 }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use epochal_client::trust_file;
-use epochal_disaster::{Plan, SignedReport};
+use epochal_disaster::{Plan, Report, SignedReport};
 use epochal_node::{Config, History, Home, Statements};
 use epochal_protocol::{Checkpoint, Epoch, Hash, codec};
 use epochal_replica::Role;
@@ -297,6 +297,32 @@ fn a_report_with_a_new_cosigner_keeps_its_seat_only_once_its_operator_vouches() 
     }
 }
 
+/// Q901. Reports are public, and a thief of bank 1's home has its node key. He hides its certificates, and keeps the rest.
+#[test]
+fn the_word_of_a_cosigner_or_an_operator_holds_for_no_other_report() {
+    const MAGIC: &[u8] = b"epochal report 2\n";
+    let mut cluster = Cluster::running(&[100; 2], "");
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+    (0..2).for_each(|node| cluster.kill(node));
+    // The second time, the offered key is read masked from the disk.
+    for node in [0, 1, 1] {
+        cluster
+            .succeeds(&format!("disaster report --home node-{node} --erase-voting-keys --out report-{node}"));
+    }
+    cluster.succeeds("disaster vouch report-1 --key operator-1.key --out vouched");
+    let plan = |report| format!("disaster plan report-0 {report} --home node-0 --out plan");
+    for name in ["report-1", "vouched"] {
+        assert_eq!(cluster.json(&plan(name))["unseated"], serde_json::json!([]));
+        let honest: SignedReport =
+            codec::decode(&fs::read(cluster.path().join(name)).unwrap()[MAGIC.len()..]).unwrap();
+        let report = Report { certificates: Vec::new(), blocks: Vec::new(), ..honest.report };
+        let forged =
+            SignedReport { voucher: honest.voucher, ..report.sign(&cluster.home(1).node_key().unwrap()) };
+        fs::write(cluster.path().join("forged"), [MAGIC, &codec::encode(&forged)].concat()).unwrap();
+        cluster.fails(&plan("forged"), 1, "not the report that was vouched for");
+    }
+}
+
 #[test]
 fn a_report_and_a_plan_of_format_1_still_open() {
     let mut cluster = Cluster::running(&[100; 2], "");
@@ -309,8 +335,8 @@ fn a_report_and_a_plan_of_format_1_still_open() {
     let old = (report, signature);
     fs::write(cluster.path().join("old"), [b"epochal report 1\n", &codec::encode(&old)[..]].concat())
         .unwrap();
-    cluster.succeeds("disaster vouch old --key operator-0.key --out vouched");
-    let digest = cluster.json("disaster plan vouched --home node-0 --out plan")["digest"].take();
+    cluster.succeeds("disaster vouch old --key operator-0.key --out old");
+    let digest = cluster.json("disaster plan old --home node-0 --out plan")["digest"].take();
 
     let Plan { checkpoint, .. } = codec::decode(&read("plan", PLAN_MAGIC)).unwrap();
     let plan = [b"epochal plan 1\n", &codec::encode(&(checkpoint, vec![old]))[..]].concat();

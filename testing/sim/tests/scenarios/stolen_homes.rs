@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_consensus::ViewCertificate;
-use epochal_disaster::{Error, Report, SignedReport};
+use epochal_disaster::{Error, Report, SignedReport, Voucher};
 use epochal_protocol::{
-    BlsMessage, Certifiable, Checkpoint, CommitProof, Committee, Endorsement, Epoch, Equivocation, Evidence,
-    Hash, Header, Height, LightClient, MemberId, Operation, Proposal, Qc, QuorumSignature, SeatIndex,
-    SignatureAggregator, Tc, Timeout, View, VotingSecret,
+    BlsMessage, Certifiable, Checkpoint, CommitProof, Committee, Epoch, Equivocation, Evidence, Hash, Header,
+    Height, LightClient, MemberId, Operation, Proposal, Qc, QuorumSignature, SeatIndex, SignatureAggregator,
+    Tc, Timeout, View, VotingSecret,
 };
 use epochal_replica::{Message, Role};
 use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
@@ -426,18 +426,19 @@ fn a_stolen_home_makes_no_witness_and_cannot_borrow_an_endorsement() -> Verdict 
     world.replace_cosigner(3);
     let mut reports = crate::disaster::stand_down(&mut world, &[0, 3]);
     let stolen = reports.remove(1);
-    let banks_own = world.sign_report(3, Report { erased: vec![seat.voting_key], ..stolen.report });
+    let banks_own = world.sign_report(3, Report { erased: vec![seat.voting_key], ..stolen.report.clone() });
     let mut draft = |report| {
         reports.splice(1.., [report]);
         world.draft_plan(0, &reports)
     };
-    for endorsement in [None, stolen.endorsement] {
-        let refusal = draft(SignedReport { endorsement, ..banks_own.clone() });
+    for report in [SignedReport { voucher: None, ..banks_own.clone() }, stolen.clone()] {
+        let refusal = draft(report);
         assert!(matches!(refusal, Err(Error::Unvouched(MemberId(3)))), "{refusal:?}");
     }
-    let claimed = stolen.endorsement.zip(banks_own.endorsement);
-    let endorsement = claimed.map(|(own, operators)| Endorsement { cosigner: operators.cosigner, ..own });
-    assert!(matches!(draft(SignedReport { endorsement, ..banks_own.clone() }), Err(Error::FalseReport(..))));
+    let Some(Voucher::Operator(operator, _)) = banks_own.voucher else { panic!("its operator vouches") };
+    for voucher in [stolen.voucher, Some(Voucher::Operator(operator, banks_own.signature))] {
+        assert!(matches!(draft(SignedReport { voucher, ..banks_own.clone() }), Err(Error::FalseReport(..))));
+    }
     assert_eq!(draft(banks_own).expect("its operator vouches").checkpoint.next.len(), 2);
     Ok(())
 }
