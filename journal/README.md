@@ -777,6 +777,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2521 | [A masked proposal key](2521-a-masked-proposal-key.md) | |
 | 2522 | [A view that has lost its quorum](2522-a-view-that-has-lost-its-quorum.md) | Measured |
 | 2620 | [Testing the fixes for stolen homes](2620-testing-stolen-homes.md) | Measured |
+| 2920 | [Testing batched admission, the bulk call and vouching](2920-testing-batches-and-vouching.md) | Measured |
 | 2450 | [The last checks of the fixes](2450-the-last-checks.md) | Measured |
 | 2540 | [A time limit is a moment, and dates follow the business day](2540-a-time-limit-is-a-moment.md) | |
 | 2541 | [The room for holds is shared among payees](2541-sharing-holds-among-payees.md) | |
