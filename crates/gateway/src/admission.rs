@@ -137,12 +137,17 @@ mod tests {
 
     use super::*;
 
-    /// Offers so many calls each millisecond for a minute. Gives how many were refused, and the longest wait of a call that
-    /// came after the grace.
-    fn run(offered: impl Fn(u32) -> usize, served: impl Fn(u32) -> usize) -> (usize, Duration) {
+    /// Calls that are offered and served each millisecond.
+    const OVERLOADS: [(usize, usize); 3] = [(3, 2), (20, 2), (200, 50)];
+
+    /// Offers so many calls each millisecond for a minute. Gives how many were refused, and the wait of each other, by when it came.
+    fn run(
+        offered: impl Fn(u32) -> usize,
+        served: impl Fn(u32) -> usize,
+    ) -> (usize, Vec<(Duration, Duration)>) {
         let start = Instant::now();
         let (mut backlog, mut queue) = (Backlog::new(start), VecDeque::new());
-        let (mut refused, mut longest) = (0, Duration::ZERO);
+        let (mut refused, mut waits) = (0, Vec::new());
         for millis in 0..60_000 {
             let now = start + Duration::from_millis(millis.into());
             for _ in 0..offered(millis) {
@@ -150,20 +155,33 @@ mod tests {
             }
             for came in queue.drain(..served(millis).min(queue.len())) {
                 backlog.finish(MIN_WEIGHT, now);
-                longest = if came >= start + 2 * GRACE { longest.max(now - came) } else { longest };
+                waits.push((came - start, now - came));
             }
             assert!(backlog.weight <= MAX_WEIGHT);
         }
-        (refused, longest)
+        (refused, waits)
+    }
+
+    fn check_overloads_from(time: Duration) {
+        for (offered, served) in OVERLOADS {
+            let (refused, waits) = run(|_| offered, |_| served);
+            let longest =
+                waits.iter().filter(|(came, _)| *came >= time).map(|(_, wait)| *wait).max().unwrap();
+            assert!(longest < PATIENCE + GRACE, "a call was let in to wait for {longest:?}");
+            assert!(refused <= 60_000 * (offered - served), "{refused}");
+        }
     }
 
     #[test]
+    #[epochal_known_bug::known_bug("I904", fails_with = "a call was let in to wait for")]
     fn an_overload_is_refused_and_what_is_let_in_waits_only_for_seconds() {
-        for (offered, served) in [(3, 2), (20, 2), (200, 50)] {
-            let (refused, longest) = run(|_| offered, |_| served);
-            assert!(longest < PATIENCE + GRACE, "{longest:?}");
-            assert!(refused <= 60_000 * (offered - served), "{refused}");
-        }
+        check_overloads_from(Duration::ZERO);
+    }
+
+    #[test]
+    fn that_holds_once_the_grace_is_over() {
+        // The grace begins when the backlog is no longer small.
+        check_overloads_from(GRACE + GRACE / 10);
     }
 
     #[test]
