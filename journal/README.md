@@ -799,6 +799,7 @@ Each bug whose name has a number above 200 has its own file in [bugs/](bugs), un
 | 2800 | [What a shared key agreement and shorter details would show](2800-what-shorter-seals-show.md) | Measured |
 | 2801 | [A gateway that stays bounded](2801-a-gateway-that-stays-bounded.md) | |
 | 2802 | [Events from memory, and fewer round trips](2802-events-from-memory.md) | Measured |
+| 2925 | [Testing the gateway's reading side](2925-testing-the-gateways-reading-side.md) | |
 | 2625 | [Testing laggards and sitting out](2625-testing-laggards-and-sitting-out.md) | |
 | 2820 | [Python on the Rust client](2820-python-on-the-rust-client.md) | Measured |
 | 2821 | [The Python tests that went with its own transport](2821-the-python-tests-that-went.md) | |

@@ -99,7 +99,7 @@ impl Server {
         };
         gateway.stop();
         _ = timeout(STOP_TIMEOUT, finishing.join_all()).await;
-        _ = timeout(STOP_TIMEOUT, gateway.stream().await_store()).await;
+        _ = timeout(STOP_TIMEOUT, gateway.stream().await_writer()).await;
         tasks.shutdown().await;
         result
     }

@@ -387,8 +387,10 @@ impl Copier {
             self.skip_to(owner, source, Position(count(stored)?))?;
             if source.from <= through {
                 events.extend(source.events.drain(..source.ready(through)));
-                writes.extend(source.gaps.drain(..).map(|end| gaps::row(owner, end)));
+                writes.extend(source.gaps.iter().map(|&end| gaps::row(owner, end)));
                 source.from = through.next();
+                // Memory must not begin before the end of a gap.
+                source.gaps.retain(|&end| end > through.next());
                 writes.insert(key, Some(codec::encode(&source.from)));
             }
         }

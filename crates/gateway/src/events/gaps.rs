@@ -78,6 +78,11 @@ pub fn row(owner: ClientId, end: Position) -> (Key, Option<Value>) {
     (Table::Gaps.key(&[&gap]), Some(gap))
 }
 
+/// Whether the store has that row.
+pub async fn is_stored(store: &Store, owner: ClientId, end: Position) -> Result<bool, Error> {
+    Ok(store.get(row(owner, end).0).await?.is_some())
+}
+
 /// The gaps of some feeds, each as the position after it.
 pub struct Gaps(BTreeMap<ClientId, BTreeSet<Position>>);
 

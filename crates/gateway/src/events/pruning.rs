@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use crate::error::Error;
 use crate::events::cursor::Cursor;
 use crate::events::event::Event;
+use crate::events::gaps::{self, Page};
 use crate::ledger::{Ledger, TIMEOUT};
 use crate::store::keys::{Lock, Table, Writes, count};
 use crate::store::transactions::Store;
@@ -83,8 +84,11 @@ fn unreadable(error: impl Into<Error>) -> Error {
 }
 
 /// The first `limit` events of these clients' accounts between two places, from their feeds.
+///
+/// It passes only the gaps that the store has, since readers are told of no others.
 pub async fn events_between(
     ledger: &Ledger,
+    store: &Store,
     owners: &BTreeSet<ClientId>,
     (after, before): (Cursor, Cursor),
     limit: usize,
@@ -93,9 +97,18 @@ pub async fn events_between(
     for &owner in owners {
         let (mut feed, mut events) = (ledger.client().feed(owner, after.position()), Vec::new());
         while events.len() < limit && feed.through() < before.position() {
-            for FeedEntry { entry, accounts } in
-                feed.next_entries(Duration::ZERO, TIMEOUT).await.map_err(unreadable)?
+            let mut ends = Vec::new();
+            let entries = match gaps::next_page(owner, &mut feed, &mut ends).await.map_err(unreadable)? {
+                Page::Entries(entries) => entries,
+                Page::Stalled(why) => return Err(unreadable(why)),
+            };
+            if let Some(&end) = ends.last()
+                && !gaps::is_stored(store, owner, end).await?
             {
+                let why = format!("some before position {end} have since been lost and waived");
+                return Err(unreadable(Error::Unavailable(why)));
+            }
+            for FeedEntry { entry, accounts } in entries {
                 Event::add_all(ledger, owner, &entry, &accounts, &mut events).await?;
             }
             events.retain(|event| after < event.cursor && event.cursor < before);

@@ -154,14 +154,21 @@ impl Stream {
         let are_all_known = self.owners.read().are_all_known;
         let unknown_from = if are_all_known { None } else { self.feeds_of(caller).1 };
         let end = self.recent.read().as_ref().map(Recent::end);
-        match end {
-            Some(end) => Ok(Cursor::before(unknown_from.map_or(end, |from| from.min(end)))),
-            None => Box::pin(self.stored_horizon(caller)).await,
-        }
+        let Some(end) = end else { return Box::pin(self.stored_horizon(caller)).await };
+        let horizon = Cursor::before(unknown_from.map_or(end, |from| from.min(end)));
+        // Memory begins where the store ends, which may be later than all that this process has seen.
+        self.ledger.client().has_seen(horizon.position());
+        Ok(horizon)
     }
 
-    /// Waits until the store has every event that has been given out.
-    pub async fn await_store(&self) -> Result<(), Error> {
+    /// Waits until the store has every event that the caller has been given, and returns its horizon there.
+    pub async fn await_store(&self, caller: &Caller) -> Result<Cursor, Error> {
+        self.await_writer().await?;
+        self.stored_horizon(caller).await
+    }
+
+    /// Waits until the events that are in memory now have been stored, or given up.
+    pub async fn await_writer(&self) -> Result<(), Error> {
         let (mut written, end) =
             (self.written.subscribe(), self.recent.read().as_ref().map(Recent::end_of_events));
         let is_stored =
@@ -335,21 +342,36 @@ impl Stream {
         &self,
         caller: &Caller,
         reference: Option<Reference>,
-        after: Cursor,
+        mut after: Cursor,
         before: Cursor,
         limit: usize,
     ) -> Result<Vec<Event>, Error> {
         let prefix = reference.map_or_else(|| Table::Events.key(&[]), |it| Table::References.key(&[&it.0]));
-        let [start, end] = [after.0 + 1, before.0].map(|place| [&prefix[..], &place.to_be_bytes()].concat());
-        let rows = self.scan(caller, before, Direction::Up, start..end, limit).await?;
-        if reference.is_some() {
-            return self.at(rows.iter().map(|cursor| codec::decode(cursor)).collect::<Result<_, _>>()?).await;
+        let mut pruned = Vec::new();
+        loop {
+            let [start, end] =
+                [after.0 + 1, before.0].map(|place| [&prefix[..], &place.to_be_bytes()].concat());
+            let left = limit - pruned.len();
+            let rows = self.scan(caller, before, Direction::Up, start..end, left).await?;
+            if reference.is_some() {
+                return self
+                    .at(rows.iter().map(|cursor| codec::decode(cursor)).collect::<Result<_, _>>()?)
+                    .await;
+            }
+            let mark = pruning::mark(&self.store).await?;
+            if after >= mark {
+                let kept = rows.iter().map(|event| Ok(codec::decode(event)?));
+                return pruned.into_iter().map(Ok).chain(kept).collect();
+            }
+            // The ledger may have lost what the store still has.
+            let (owners, end) = (self.feeds_of(caller).0, before.min(Cursor(mark.0 + 1)));
+            let read = pruning::events_between(&self.ledger, &self.store, &owners, (after, end), left);
+            pruned.extend(Box::pin(read).await?);
+            if pruned.len() >= limit || end == before {
+                return Ok(pruned);
+            }
+            after = mark;
         }
-        if after < pruning::mark(&self.store).await? {
-            let owners = self.feeds_of(caller).0;
-            return Box::pin(pruning::events_between(&self.ledger, &owners, (after, before), limit)).await;
-        }
-        rows.iter().map(|event| Ok(codec::decode(event)?)).collect()
     }
 
     /// The events at these places, which the store has had.
@@ -378,8 +400,7 @@ impl Stream {
 
     /// The caller's events among the last `limit` of all callers, oldest first, and whether there have been no others.
     pub async fn latest(&self, caller: &Caller, limit: usize) -> Result<(Vec<Event>, bool), Error> {
-        self.await_store().await?;
-        let horizon = self.stored_horizon(caller).await?;
+        let horizon = self.await_store(caller).await?;
         let range = Table::Events.at(0)..Table::Events.at(horizon.0);
         let rows = self.scan(caller, horizon, Direction::Down, range, limit).await?;
         let mut events: Vec<Event> =
@@ -403,8 +424,7 @@ impl Stream {
         after: Option<(HoldId, AccountId)>,
         limit: usize,
     ) -> Result<Vec<Event>, Error> {
-        self.await_store().await?;
-        let (horizon, wanted) = (self.stored_horizon(caller).await?, limit.max(MIN_SCAN));
+        let (horizon, wanted) = (self.await_store(caller).await?, limit.max(MIN_SCAN));
         let (mut open, mut after) = (Vec::new(), after.map(|(id, account)| OpenHold::key(id, account)));
         loop {
             let range = under(Table::OpenHolds.key(&[]), after.take());

@@ -269,7 +269,7 @@ async fn offered(
     }
     // An answer may go to another gateway, which learns from the store that the UETR now fits several payments.
     if payments[0].placed.cursor != event.cursor {
-        Box::pin(desk.gateway.stream().await_store()).await?;
+        Box::pin(desk.gateway.stream().await_store(desk.gateway.whole_bank())).await?;
     }
     let payment = payments.into_iter().find(|payment| payment.placed.cursor == event.cursor);
     let payment = payment

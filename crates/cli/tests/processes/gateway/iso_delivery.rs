@@ -12,7 +12,7 @@ use super::harness::{Api, Banks, Gateway, column, payment, text, with};
 use super::iso_sepa::third_bank;
 use super::iso20022::{A, B, MESSAGES, STRANGER, all, inbox, one, post, send, set_bic, statuses, two_banks};
 use super::postgres::Postgres;
-use crate::command::{own_address, succeeds};
+use crate::command::{own_address, succeeds, until};
 
 #[test]
 fn a_payment_for_a_listed_branch_never_goes_to_its_head_office() {
@@ -160,4 +160,28 @@ fn a_site_that_lags_accepts_no_strangers_cent_for_a_payment_that_the_other_site_
     assert_eq!(inbox(&current.api()).len(), 2);
     assert!(send(&lagging.api(), &pacs002(&[uetr(1)], None)).starts_with("PDNG"));
     assert_eq!(banks.balance(10), 1_000_000);
+}
+
+#[test]
+fn a_second_payment_under_a_uetr_is_not_delivered_while_the_store_refuses_it() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let (payer, stranger) = (banks.gateway(0), third_bank(&banks));
+    let payee = banks.gateway_with(1, &postgres.setting());
+    post(&stranger.api(), "account=11&wait=60", &one(1, "0.01").replace(A, STRANGER));
+    let (api, cent) = (payee.api(), inbox(&payee.api()).remove(0));
+    // This waits for the store.
+    api.get(200, "/v1/holds");
+    postgres.sql(
+        "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(2); RAISE disk_full; END'; \
+         CREATE TRIGGER refuse BEFORE INSERT ON epochal_gateway FOR EACH ROW \
+         WHEN (NEW.key >= 'E' AND NEW.key < 'F') EXECUTE FUNCTION refuse()",
+    );
+    let next = format!("{MESSAGES}?after={}&wait=60", text(&cent["cursor"]));
+    std::thread::scope(|scope| {
+        scope.spawn(|| api.get(503, &next));
+        post(&payer.api(), "account=2&wait=60", &one(1, "5.00"));
+    });
+    postgres.sql("DROP TRIGGER refuse ON epochal_gateway");
+    until("the inbox goes on", || api.send(&next, &[], None).unwrap().0 == 200);
+    assert_eq!(inbox(&api).len(), 2);
 }

@@ -160,3 +160,22 @@ fn the_inbox_passes_the_return_of_a_waived_payment() {
     let messages = gateway.api().get(200, &inbox)["messages"].clone();
     assert_eq!(column(messages.as_array().unwrap(), "type"), ["withheld"]);
 }
+
+#[test]
+fn pruning_changes_no_answer_around_a_gap() {
+    let (cluster, postgres) = (without_a_payment(), Postgres::new());
+    drop(gateway_at(&cluster, 0));
+    let callers = "callers = [{ name = 'bank', token_file = 'bank.token', clients = [0] }]";
+    let settings = format!("{}\n{callers}", postgres.setting());
+    let mut gateway = Gateway::new(cluster.path(), "site.toml --trust-file site.trust", &settings);
+    let before = text(&once_served(&gateway, "/v1/events")["next"]).to_owned();
+    let beyond = advice(&events(&gateway, "bank", &before).1, "after=", " ").unwrap().to_owned();
+    let answers = |gateway: &Gateway| ["0", &before, &beyond].map(|after| events(gateway, "bank", after));
+    let kept = answers(&gateway);
+    assert_eq!(kept.each_ref().map(|(status, _)| *status), [200, 400, 200]);
+
+    gateway.restart_with("keep_events_for = '1s'");
+    let stored = "SELECT count(*) FROM epochal_gateway WHERE key >= 'E' AND key < 'F'";
+    until("the store has no event", || postgres.sql(stored) == "0");
+    assert_eq!(answers(&gateway), kept);
+}
