@@ -536,7 +536,7 @@ impl Store {
         results.into_iter().flatten().for_each(report);
     }
 
-    /// Prunes the next segment if the archive still has it. False if none is due.
+    /// Prunes those of the next few segments that the archive still has.
     fn prune(&self, archive: &dyn Archive, round: &mut Round) -> Result<()> {
         let redo_from = self.background.lock().0.redo_from().unwrap_or_default();
         let due = archive::next_to_prune(&self.dir, redo_from, archive.width());

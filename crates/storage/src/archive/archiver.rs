@@ -386,11 +386,14 @@ pub fn next_to_prune(dir: &DataDir, redo_from: Position, most: usize) -> Vec<Seg
     catalog.archived_but(keep).take(most).take_while(|it| it.leaves.end <= redo_from.0).cloned().collect()
 }
 
-/// Deletes the local copy of a segment that was just [confirmed](confirm), if it is still the next to go.
+/// Deletes the local copy of a segment that was just [confirmed](confirm), if it is still due. An older one that the archive
+/// refuses does not hold it up.
 ///
 /// The caller must keep the background lane from running, since that lane repairs segments and moves `redo_from`.
 pub fn prune(dir: &DataDir, segment: &Segment, redo_from: Position) -> Result<()> {
-    if next_to_prune(dir, redo_from, 1).iter().any(|next| next.name == segment.name) {
+    let keep = dir.options().keep_segments.unwrap_or(usize::MAX);
+    let is_spare = dir.catalog().archived_but(keep).any(|spare| spare.name == segment.name);
+    if is_spare && segment.leaves.end <= redo_from.0 {
         dir.catalog().insert(Segment { stage: Stage::Pruned, ..segment.clone() });
         dir.disk().remove(&segment.name.to_string())?;
         dir.disk().remove(&segment.index_name())?;

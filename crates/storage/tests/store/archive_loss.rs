@@ -22,6 +22,8 @@ pub struct Flaky {
     bad_reads: AtomicU32,
     /// It lists the oldest segment and gives its size, but refuses its bytes, as S3 does with an object in cold storage.
     is_frozen: AtomicBool,
+    /// It refuses that segment's size too, as under a policy that denies the object, and takes two segments at once.
+    is_denied: AtomicBool,
 }
 
 impl Flaky {
@@ -31,6 +33,7 @@ impl Flaky {
             is_down: false.into(),
             bad_reads: 0.into(),
             is_frozen: false.into(),
+            is_denied: false.into(),
         })
     }
 
@@ -64,7 +67,14 @@ impl Archive for Flaky {
     }
 
     fn size_of(&self, name: &str) -> io::Result<Option<u64>> {
+        if self.is_denied.load(Relaxed) && name == segment(&self.archive, 0) {
+            return Err(io::Error::other("403 AccessDenied"));
+        }
         self.connect()?.size_of(name)
+    }
+
+    fn width(&self) -> usize {
+        1 + usize::from(self.is_denied.load(Relaxed))
     }
 
     fn objects(&self) -> io::Result<Vec<(String, u64)>> {
@@ -300,6 +310,19 @@ fn a_cold_object_holds_up_neither_uploads_nor_pruning_nor_the_search_for_losses(
     (0..2 * all).for_each(|_| _ = node.store.archive());
     node.run(Lane::Background, Vec::new()).unwrap();
     assert!(node.gap.is_some(), "the scrub never got past the cold object");
+}
+
+#[test]
+fn a_segment_that_the_archive_denies_stays_on_the_disk_and_the_later_ones_are_pruned() {
+    let (disk, archive) = (founded(0), FaultyDisk::new(0));
+    archived(&disk, Options { keep_segments: None, ..pruning(&archive) }).unwrap();
+    let (all, flaky) = (indexes(&disk), Flaky::new(&archive));
+    [&flaky.is_frozen, &flaky.is_denied].iter().for_each(|fault| fault.store(true, Relaxed));
+    let mut node = Node::open_with(&disk, flaky.options()).unwrap();
+    let has_rested = (0..4 * all.len()).any(|_| node.store.archive().is_err());
+    assert!(has_rested, "it reads the same segments back without end");
+    assert_eq!(indexes(&disk), [&all[..1], &all[all.len() - 1..]].concat());
+    assert!(node.serves_all(BLOCKS));
 }
 
 #[test]
