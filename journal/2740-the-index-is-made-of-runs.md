@@ -74,6 +74,8 @@ A quiet account's statement would ask the archive about each. So a stub keeps ev
 
 ## What is left
 
+[2910](2910-a-test-of-the-index-and-the-archive.md) has since added a scrub, and mended the list of accounts.
+
 - Nothing scrubs the runs. Rot is found by a query or a merge, and a large run then takes as long to make again as its part of the log takes to read.
 - Holes are filled oldest first, since a feed's hashes need their past. A crash during a long first fill therefore leaves a recent hole until that ends.
 - An owner is read from the state's file with no check of the page's hash. A rotten page gives a feed that fails its proof, and the index is then made again. If it hides an account from a list, that list gets `NOT_YET` until `statements/` is deleted.

@@ -178,6 +178,7 @@ a transfer's. The files and types that they name may have moved.
 | 2561 | [Serve laggards to finish, on an advance](2561-serving-to-finish.md) | |
 | 2562 | [A search for counts of heads, silent minorities and shared rates](2562-heads-minorities-and-shared-rates.md) | |
 | 2860 | [An archive that keeps up](2860-an-archive-that-keeps-up.md) | Measured |
+| 2910 | [A test of the new index and the parallel archive](2910-a-test-of-the-index-and-the-archive.md) | It adds to 2740 and 2860 |
 
 ## Clients, overload and fair shares
 

@@ -324,6 +324,10 @@ impl Archive for Bucket {
         self.width.get()
     }
 
+    fn read_bytes(&self) -> u64 {
+        self.width.read_bytes()
+    }
+
     fn location(&self) -> &str {
         &self.location
     }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 /// With two, one segment that always fails does not hold up the next.
 const LEAST: usize = 2;
-/// So many segments move at once, each with so many mebibytes in one read.
+/// So many segments move at once.
 pub const MOST: usize = 8;
-/// A smaller transfer says nothing of the link.
-const TELLING_BYTES: u64 = 1 << 20;
+/// The size of a read at the least width. A smaller one says nothing of the link.
+const TELLING_BYTES: u64 = 1 << 19;
 /// A read that takes this long alone is still within its timeout when the widest round shares the link.
 const QUICK: Duration = Duration::from_millis(500);
 const SLOW: Duration = Duration::from_secs(2);
@@ -29,6 +29,11 @@ impl Width {
         self.0.load(Relaxed)
     }
 
+    /// The size of one read. It grows by a mebibyte with the width.
+    pub fn read_bytes(&self) -> u64 {
+        TELLING_BYTES + (((self.get() - LEAST) as u64) << 20)
+    }
+
     /// Takes the time of a read of so many bytes, whether or not it succeeded.
     pub fn note(&self, bytes: u64, took: Duration, has_succeeded: bool) {
         let next = |width: usize| match took {
@@ -43,6 +48,14 @@ impl Width {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_narrowest_round_has_one_mebibyte_in_flight_and_can_widen() {
+        let width = Width::default();
+        assert_eq!(width.get() as u64 * width.read_bytes(), 1 << 20);
+        width.note(width.read_bytes(), Duration::from_millis(25), true);
+        assert!(width.get() > LEAST);
+    }
 
     #[test]
     fn only_quick_large_reads_widen_it_and_slow_ones_narrow_it() {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use epochal_client::FeedPage;
+use epochal_ledger::Genesis;
 use epochal_node::{Config, Statements};
 use epochal_protocol::{AccountId, ClientId, Position};
 use epochal_replica::Role;
@@ -213,4 +214,26 @@ fn an_index_that_is_built_again_gives_the_lines_before_a_gap_with_their_balances
     let (before, after) = (page(1), page(3));
     assert_eq!((before.lines.len(), before.next), (1, Some(Position(2))));
     assert_eq!(i128::from(after.lines[0].balance - before.lines[0].balance), 2 * before.lines[0].change);
+}
+
+#[test]
+fn the_wrong_genesis_gives_no_balance_from_before_a_gap() {
+    let mut cluster = after_losing_work(
+        |cluster, _| _ = cluster.succeeds("transfer --from 0 --to 1 --amount 5"),
+        1..2,
+        None,
+    );
+    cluster.terminate(0);
+    let path = cluster.path().join("genesis.json");
+    let mut genesis: Genesis = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    genesis.accounts.iter_mut().for_each(|run| run.balance /= 2);
+    fs::write(path, serde_json::to_vec(&genesis).unwrap()).unwrap();
+    cluster.start(0);
+    let log = cluster.path().join("node-0.log");
+    until("it says why", || {
+        fs::read_to_string(&log).unwrap().contains("not those that this network was founded")
+    });
+    let (status, _, why) = run(cluster.path(), "statement 1 --from 1 --timeout 2s");
+    assert!(status != 0 && why.contains("does not hold that part"), "{why}");
+    cluster.succeeds("statement 1 --from 3");
 }

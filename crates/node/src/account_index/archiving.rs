@@ -19,8 +19,8 @@ use super::error::{IndexError, Result};
 /// The archive is read in chunks of this size, and so many are kept. A query that ran out of time gets further at its next try.
 const CHUNK_BYTES: u64 = 32 << 10;
 const CACHED_CHUNKS: usize = 1024;
-/// An upload is read back in parts of this size.
-const PART_BYTES: u64 = 8 << 20;
+/// A file is hashed in parts of this size. A larger read could time out on a narrow link, and the archive then rests for the log too.
+const PART_BYTES: u64 = 1 << 20;
 
 /// The node's own archive, and the chunks that were last read from it.
 pub struct RunArchive {

@@ -15,7 +15,7 @@
 //! | `shelf` | which runs there are, their holes, and which are due to be merged |
 //! | `intake`, `building` | committed blocks, until they are runs |
 //! | `filling`, `old_store` | filling holes, from the log or from the index of an earlier release |
-//! | `merging`, `session` | the threads, and what follows a failure |
+//! | `merging`, `scrub`, `session` | the threads, and what follows a failure |
 //! | `lines`, `lists`, `paging`, `readers` | queries |
 
 mod archiving;
@@ -33,6 +33,7 @@ mod paging;
 mod readers;
 mod rows;
 mod run;
+mod scrub;
 mod session;
 mod shelf;
 mod table;

@@ -397,7 +397,13 @@ impl Index {
                 Ok(page) => return Ok(page),
                 Err(Unmade::Failed(error)) => return Err(self.failed(error)),
                 Err(Unmade::Lacking) if began.elapsed() >= limits::STATEMENT_TIMEOUT => {
-                    return Err(CallError::NotYet);
+                    // A rotten page of the state can have put an account on another client's list.
+                    let is_damaged = has_every_account(caller, &listing).await;
+                    return Err(if is_damaged {
+                        self.failed(IndexError::AccountsDisagree)
+                    } else {
+                        CallError::NotYet
+                    });
                 }
                 Err(Unmade::Lacking) => sleep(RETRY).await,
             }
@@ -476,6 +482,16 @@ impl Index {
         self.close(error);
         CallError::NotYet
     }
+}
+
+/// Whether the ledger shows that the runs of a list of accounts cover every account that there was when it proved the list.
+async fn has_every_account(caller: &Caller, Listing { view, head, .. }: &Listing) -> bool {
+    let [beyond] = &holes(&view.runs, 0..u64::MAX)[..] else { return false };
+    let account = AccountId(beyond.start);
+    let reply = caller.ask(Call::Balance { account, min_position: head.position }).await;
+    let Ok(Response::Balance(balance, _)) = reply.answer else { return false };
+    let head = balance.commit_proof.ledger_head();
+    head.is_some_and(|head| matches!(balance.proof.account(account, &head.state_root), Ok(None)))
 }
 
 /// Of how many items in a row the node lacks the entries, as far as a page has room and time. It is known to lack the first.

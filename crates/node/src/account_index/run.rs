@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{Hash, codec};
-use epochal_storage::DiskFile;
+use epochal_storage::{Advice, DiskFile};
 
 use super::archiving::{Object, RunArchive};
 use super::error::{IndexError, Result};
@@ -152,6 +152,14 @@ impl Run {
         writer.merge::<Span>(runs, is_closing, Row::absorb)?;
         writer.merge::<Linked>(runs, is_closing, Row::absorb)?;
         writer.finish_as(Some((object, &self.tables)))
+    }
+
+    /// [Checks](Table::check) all its tables, past the page cache. Of a stub it reads nothing in the archive.
+    pub fn check(&self, go_on: &mut dyn FnMut(u32) -> bool) -> Result<()> {
+        if let Medium::File(file) = &self.source.medium {
+            file.advise(Advice::Done);
+        }
+        self.tables.iter().try_for_each(|table| table.check(&self.source, go_on))
     }
 
     /// In a stub, only the tables that it keeps have rows.

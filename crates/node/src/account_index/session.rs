@@ -132,6 +132,7 @@ impl Index {
                     }
                     _ => Ok(()),
                 })
+                .and_then(|()| self.spawn(scope, "index-scrub", || self.scrub()))
                 .and_then(|()| self.spawn(scope, "index-lists", || self.list_accounts(store)))
                 .and_then(|()| {
                     self.spawn(scope, "index-fill", move || self.fill_holes(scope, store, folder, network))

@@ -98,6 +98,22 @@ pub struct Table {
     base: u64,
 }
 
+impl Table {
+    /// Holds every block against its checksum. `go_on` is first given each block's length, and may wait, or end the walk with false.
+    pub fn check(&self, source: &Source, go_on: &mut dyn FnMut(u32) -> bool) -> Result<()> {
+        let mut left = Vec::from_iter(self.children.iter().rev().map(|child| (child.place, self.height)));
+        while let Some((place, height)) = left.pop()
+            && go_on(place.len)
+        {
+            let children: Vec<Child> = source.block(place, |block| {
+                if height == 0 { Some(Vec::new()) } else { codec::decode(block).ok() }
+            })?;
+            left.extend(children.iter().rev().map(|child| (child.place, height - 1)));
+        }
+        Ok(())
+    }
+}
+
 /// The bytes of a run.
 pub enum Medium {
     Memory(Vec<u8>),

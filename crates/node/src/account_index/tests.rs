@@ -1,12 +1,14 @@
 //! Holds runs, however they are cut and merged, against a plain model of the log.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochal_ledger::{Posting, regrow_feeds};
 use epochal_protocol::*;
+use epochal_storage::{Archive, DiskFile, FaultyDisk};
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
@@ -252,6 +254,8 @@ fn no_bad_bit_or_cut_in_a_file_gives_a_wrong_answer_or_a_panic() {
         // A merge reads every block.
         let read = folder.run(name).and_then(|run| Run::merge(&[run.into()], Sink::default(), &|| false));
         assert!(matches!(read, Err(IndexError::Damaged(named)) if named == *name));
+        let checked = folder.run(name).and_then(|run| run.check(&mut |_| true));
+        assert!(matches!(checked, Err(IndexError::Damaged(named)) if named == *name));
     }
 }
 
@@ -271,6 +275,12 @@ fn a_table_of_three_levels_of_branches_finds_every_row() {
         );
     }
     assert_eq!(std::iter::from_fn(|| rows.next_in(7, u64::MAX).unwrap()).count() as u64, ROWS);
+    let mut checked = 0;
+    let count = &mut |bytes| {
+        checked += u64::from(bytes);
+        true
+    };
+    assert!(run.check(count).is_ok() && run.bytes - checked < 1000, "all but the last block is read");
 }
 
 #[test]
@@ -309,4 +319,37 @@ fn a_day_of_runs_leaves_few_and_writes_each_byte_a_few_times() {
     assert!(
         shelf.due_in_memory(Instant::now() + Duration::from_secs(10), false).is_some_and(|it| it.is_filed)
     );
+}
+
+/// An archive behind a link on which a read of more than a mebibyte times out.
+#[derive(Debug)]
+struct Narrow(FaultyDisk);
+
+impl Archive for Narrow {
+    fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
+        self.0.put(name, file)
+    }
+
+    fn get(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        if bytes.end - bytes.start > 1 << 20 {
+            Err(io::ErrorKind::TimedOut.into())
+        } else {
+            self.0.get(name, bytes)
+        }
+    }
+
+    fn size_of(&self, name: &str) -> io::Result<Option<u64>> {
+        self.0.size_of(name)
+    }
+
+    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
+        self.0.objects()
+    }
+}
+
+#[test]
+fn a_run_is_archived_over_a_narrow_link() {
+    let file = epochal_storage::Disk::create(&FaultyDisk::new(0), "run").unwrap();
+    file.write_at(0, &vec![7; 3 << 20]).unwrap();
+    RunArchive::new(Arc::new(Narrow(FaultyDisk::new(0)))).upload("run", &*file, &|| false).unwrap();
 }

@@ -128,6 +128,29 @@ fn rows_that_disagree_with_the_log_give_no_statement_and_are_built_again() {
     assert!(is_deleted, "with no waiver the old runs only take room");
 }
 
+#[test]
+fn a_list_of_accounts_that_was_made_from_a_rotten_page_is_made_again() {
+    let (mut solo, files, served) = with_three_runs();
+    let pages = solo.home.data().join("accounts.pages");
+    let sound = fs::read(&pages).unwrap();
+    // This is the owner of account 1.
+    let rotten = [&sound[..40], &[!sound[40]], &sound[41..]].concat();
+    let list = fs::read(&files[0]).unwrap();
+    fs::write(&pages, rotten).and_then(|()| fs::remove_file(&files[0])).unwrap();
+    solo.launch();
+    let made = (0..600).find_map(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        fs::read(&files[0]).ok()
+    });
+    solo.halt();
+    assert!(made.is_some_and(|made| made != list), "the index never read the rotten page");
+    fs::write(&pages, sound).unwrap();
+
+    solo.start();
+    let answer = answer(&solo, "get_accounts", &json!({}), 60).expect("the list is never served");
+    assert_eq!(answer["accounts"], served[2]);
+}
+
 /// A file in the folder's place stands for any want of space, descriptors or rights.
 #[test]
 fn an_index_that_fails_for_a_while_says_so_holds_up_no_payment_and_comes_back_with_all_of_them() {

@@ -16,7 +16,7 @@ use crate::{Archive, Disk, DiskFile, StoreError, disk};
 
 /// The unit in which the archive is read and checked. It is part of the format.
 pub const CHUNK_BYTES: u64 = 512 << 10;
-/// How many chunks are fetched together when a whole object is read back, for each unit of the archive's width.
+/// How many chunks the scrub reads in one step.
 const CHUNKS_AT_ONCE: u64 = 2;
 /// How often a read is tried before a wrong answer is blamed on the object and not on the network.
 pub const READ_ATTEMPTS: usize = 2;
@@ -187,7 +187,7 @@ impl Digest {
         archive.uncache(&self.name);
         let mut start = 0;
         while start < self.size {
-            let chunks = CHUNKS_AT_ONCE * archive.width() as u64;
+            let chunks = archive.read_bytes().div_ceil(CHUNK_BYTES);
             if self.fetch(archive, start, chunks)?.is_none() {
                 return Ok(false);
             }

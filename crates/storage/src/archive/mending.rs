@@ -145,7 +145,7 @@ impl View for ReadAhead {
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
         let (start, held) = &mut *self.1.lock();
         if offset < *start || offset + into.len() as u64 > *start + held.len() as u64 {
-            let ahead = self.0.size.saturating_sub(offset).min((self.0.archive.width() as u64) << 20);
+            let ahead = self.0.size.saturating_sub(offset).min(self.0.archive.read_bytes());
             let mut bytes = vec![0; into.len().max(ahead as usize)];
             self.0.read(offset, &mut bytes)?;
             (*start, *held) = (offset, bytes);

@@ -85,9 +85,13 @@ pub trait Archive: Debug + Send + Sync {
     fn size_of(&self, name: &str) -> io::Result<Option<u64>>;
     /// Every object's name and size.
     fn objects(&self) -> io::Result<Vec<(String, u64)>>;
-    /// How many segments to move at once, and how many mebibytes to ask for in one read. It may change from call to call.
+    /// How many segments to move at once. It may change from call to call.
     fn width(&self) -> usize {
         1
+    }
+    /// How much to ask for at once when a whole object is read. It may change too.
+    fn read_bytes(&self) -> u64 {
+        1 << 20
     }
     /// Has the next reads of an object pass by this machine's page cache, where a good copy would hide rot. It is only advice.
     fn uncache(&self, _name: &str) {}
