@@ -22,7 +22,7 @@ pub struct Flaky {
     bad_reads: AtomicU32,
     /// It lists the oldest segment and gives its size, but refuses its bytes, as S3 does with an object in cold storage.
     is_frozen: AtomicBool,
-    /// It refuses that segment's size too, as under a policy that denies the object, and takes two segments at once.
+    /// It refuses sizes too, under that segment's whole prefix, and takes two segments at once.
     is_denied: AtomicBool,
 }
 
@@ -67,7 +67,7 @@ impl Archive for Flaky {
     }
 
     fn size_of(&self, name: &str) -> io::Result<Option<u64>> {
-        if self.is_denied.load(Relaxed) && name == segment(&self.archive, 0) {
+        if self.is_denied.load(Relaxed) && name.starts_with(&local_name(&segment(&self.archive, 0))) {
             return Err(io::Error::other("403 AccessDenied"));
         }
         self.connect()?.size_of(name)
