@@ -31,7 +31,7 @@ SUBMAKE := --no-print-directory --output-sync --keep-going
 # These let nextest run what has been built, without waiting for Cargo's lock.
 NEXTEST := cargo nextest run --binaries-metadata $(TARGET)/test-binaries.json --cargo-metadata $(TARGET)/metadata.json
 
-.PHONY: quick test steps dist tools build nextest-tool test-list clocked-tests upgrade $(COMPUTING) $(LOCALNET_FOLDERS)
+.PHONY: quick test steps dist tools build sim-build nextest-tool test-list clocked-tests upgrade $(COMPUTING) $(LOCALNET_FOLDERS)
 
 test:
 	@rm -f target/steps.tsv
@@ -115,6 +115,12 @@ next-wire: doctests
 # It measures, so it runs alone.
 upgrade: next-wire
 	$(STEP) release/upgrade --old $(TARGET)/debug/epochal --lab $(TARGET)/debug/epochal-lab --next-wire $(TARGET)/next-wire/debug/epochal
+
+# The simulator's scenarios take longest, so their build does not wait for idle cores.
+sim-build:
+	$(STEP) sh -c 'testing/sim/variants/fast test --list > /dev/null'
+
+testing/sim: sim-build
 
 $(COMPUTED_FOLDERS):
 	$(IDLE_STEP) $@/check
