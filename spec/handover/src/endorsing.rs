@@ -63,8 +63,11 @@ impl Endorsing {
     /// The operator vouches only for its own bank's report.
     fn recovered(&self, state: &State, by: Cosigner, operator_vouches: bool) -> Option<State> {
         let is_vouched = operator_vouches || state.known[state.answering] == Some(by);
-        (is_vouched || self.1 == Some(Flaw::AnyReportIsSeated))
-            .then_some(State { seated: Some(by), offer: None, ..*state })
+        (is_vouched || self.1 == Some(Flaw::AnyReportIsSeated)).then_some(State {
+            seated: Some(by),
+            offer: None,
+            ..*state
+        })
     }
 
     fn answered(&self, state: &State, by: Cosigner) -> Option<State> {

@@ -208,7 +208,7 @@ impl Banks {
         self.run("rm unsettled-client1-*.json");
         self.step("member rotate-client", &[("N", "1"), ("PUBLIC_KEY", &self.keygen("client")), AS_E]);
         self.run(&pay("client"));
-        self.step("outbox rekey", &[("FILE", "treasury.key --as 1 --key client.key")]);
+        self.step("outbox rekey", &[("FILE", "treasury.key --key client.key")]);
 
         self.restart_after("observing", |this| _ = this.run("rm -r node-1/keys"));
         self.votes_after_a_close();
