@@ -207,7 +207,7 @@ impl Banks {
         // A request that validators decline has no receipt, so the command keeps it.
         self.run("rm unsettled-client1-*.json");
         self.step("member rotate-client", &[("N", "1"), ("PUBLIC_KEY", &self.keygen("client")), AS_E]);
-        self.run(&pay("client"));
+        self.run(&format!("{} --idempotency-key rotated", pay("client")));
         self.step("outbox rekey", &[("FILE", "treasury.key --key client.key")]);
 
         self.restart_after("observing", |this| _ = this.run("rm -r node-1/keys"));

@@ -90,7 +90,7 @@ fn slow_disks_delay_commits_only_if_the_quorum_needs_them() -> Verdict {
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn a_burst_beyond_capacity_is_cleared_and_latency_returns_to_normal() -> Verdict {
-    let report = run("--rate 2000 --seconds 10 --burst 2:2:60000 --cpu-percent 500")?;
+    let report = run("--rate 2000 --seconds 10 --burst 2:2:90000 --cpu-percent 500")?;
     let [before, during, after] = [1, 3, 9].map(|second| report.timeline[second]);
     assert!(during.settled_per_s < 0.8 * during.offered_per_s && during.settled_per_s > 10_000.0, "{report}");
     assert!(after.p50_ms < 1.5 * before.p50_ms, "{report}");
