@@ -28,7 +28,7 @@ The model `fences` has the rule and two weakenings of it. It holds only from pro
 
 **The trust file is written by the log lane,** ahead of the tasks that must follow it, and no longer blocks the ordering thread. A conflict is still saved at once.
 
-**Later proposals do not wait for the first** ([2722](2722-the-walls-behind-the-leader.md)). The first three blocks left within 2 to 7 ms, where they had taken 4 to 9.
+**Later proposals do not wait for the first** ([2722](2722-the-walls-behind-the-leader.md)). The first three blocks left within 2 to 7 ms, where they had taken 4 to 9. That was [taken back](bugs/R881-stale-proposals-behind-a-slow-first.md).
 
 In the simulator, with five validators and syncs of 3 ms, the first change alone took the worst window from 258, 256 and 255 ms to 244, 253 and 252. The longest wait fell from 387, 382 and 377 to 366, 374 and 365.
 **It does not show in `bench/main-job`,** where the first leader is always the newcomer. That signs no checkpoint, so its first block still waits for its syncs.

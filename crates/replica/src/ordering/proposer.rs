@@ -82,6 +82,7 @@ struct Term {
     /// The blocks whose signatures have yet to be released, oldest first, and the latest whose signature has been.
     unsigned: VecDeque<Unsigned>,
     published: BlockRef,
+    has_published: bool,
 }
 
 #[derive(Debug)]
@@ -175,8 +176,9 @@ impl Term {
             || (self.proposed_at.is_none() && (is_hurried || !self.base.opens_window(safety.view())))
     }
 
+    /// The first proposal waits for the disks. Others that were signed meanwhile would be stale by the time that they left.
     fn has_room_to_sign(&self) -> bool {
-        self.unsigned.len() < MAX_UNSIGNED
+        self.unsigned.len() < if self.has_published { MAX_UNSIGNED } else { 1 }
     }
 
     /// Whether another payload could take the view beyond what validators vote for. The term then ends at once.
@@ -253,6 +255,7 @@ impl Proposer {
             confirmed_at: Time(0),
             unsigned: VecDeque::new(),
             published: base,
+            has_published: false,
         });
     }
 
@@ -459,7 +462,7 @@ impl Proposer {
         let Unsigned { at, body, handover } =
             term.unsigned.pop_front_if(|oldest| oldest.at == proposal.header.reference())?;
         let BlockBody { payload, shards, relays, .. } = body;
-        term.published = at;
+        (term.published, term.has_published) = (at, true);
         let block = Block { proposal, payload };
         stage("published", block.header().height);
         // The payload still follows, since a Byzantine leader may have shown it to few.
