@@ -78,6 +78,7 @@ a transfer's. The files and types that they name may have moved.
 | 2722 | [The walls behind a leader that stays](2722-the-walls-behind-the-leader.md) | Simulated |
 | 2723 | [Why a cold network is slow](2723-why-a-cold-network-is-slow.md) | Simulated |
 | 2724 | [A real close, traced](2724-a-real-close-traced.md) | Measured |
+| 2930 | [The calm tail is the API's gathering](2930-the-calm-tail-is-gathering.md) | Measured |
 
 ## Handover, keys and membership
 
