@@ -17,6 +17,8 @@ What is in the way is that a round waits for its slowest segment, that uploading
 **The width is learnt.** Eight reads of 8 MiB would all pass the timeout of 5 s on a link under 100 Mbit/s, where the old way worked. So the width grows by one for each large read that takes under half a second, and halves for one that takes over two.
 A setting was the other choice, and nobody would have known what to give it. Disks in the simulator have a width of one, so it starts no thread.
 
+A tester then found that even the least width was too much for 2.4 Mbit/s, and made the reads smaller ([D903](bugs/D903-a-narrow-link-archived-nothing.md)). The rate was not measured again.
+
 **Failures.** Each job of a round now runs whatever became of the others, and the thread rests only if nothing at all was done. The scrub keeps the segments that were refused and goes on to the next, so a cold object hides no loss behind it. A cold object whose segment is still on the disk is uploaded again.
 
 **A wrong guess.** A first run with 20 segments gave 13 MB/s. Pruning waits until the state file no longer needs a segment's effects, which takes up to 300 s or 30 million records, and that wait was in the figure.

@@ -25,6 +25,7 @@ a transfer's. The files and types that they name may have moved.
 | 1220 | [The ledger near its floor](1220-the-ledger-near-its-floor.md) | |
 | 2861 | [The staying leader on many machines](2861-the-staying-leader-on-many-machines.md) | Measured |
 | 2862 | [The executor and the signatures: what is left](2862-the-executor-and-the-signatures.md) | Measured |
+| 2863 | [Remainders that have no marked test](2863-remainders-with-no-marked-test.md) | |
 | 102 | [Hashing on several threads, and what stays on the ordering thread](102-hashing-on-several-threads.md) | |
 
 ## Consensus, and spreading blocks
