@@ -10,6 +10,8 @@ The testers of the staying leader, the index, the gateways and the SDKs left the
 | The gateway | With key files, callers that poll a sibling for a key in flight stall its order. On separate stores nothing bounds that | 2905 |
 | The gateway | A restarted store grows by 40 MiB with no call. Reads around a waiver are slow once events are pruned | 2802, I902 |
 | The gateway | Five of the model's 22 flaws have no test of the real code, and the lab's checker does not know key books | 2780, 2781 |
+| The gateway | `a_forgotten_return_that_settles_just_before_the_fence…` no longer stages the race that it names | 2905 |
+| Disasters | A copy of a home below protocol version 4, made after it has reported, holds the key that vouches for its report | N722 |
 | Outboxes | Six hosts that share a sender with half tags got 11 needless *unknown* answers in 480. After any waiver, an import cannot tell waived gaps from others | S905, S906 |
 | The SDKs | A deadline does not end the wait for an external signer | 2915 |
 | The leader | One that stuffs its blocks and commits slowly held a transfer for 4.9 s on slow machines, against 3.4 s under rotation. By reading, an overloaded censor could give one client a request every 2 s for a whole term | 2900 |

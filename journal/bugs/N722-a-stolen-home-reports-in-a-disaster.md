@@ -6,6 +6,8 @@
 The plan seats his key, and the other operators' approvals are enough to adopt it. He can then sign twice, and so have the bank slashed. If the bank reports as well, the plan refuses the two reports for sharing a key.
 
 **Fix.** A report carries the endorsement that its cosigner gives each new key. From protocol version 4 it makes a witness and takes a seat only if that is by the cosigner which the ledger knows, or by the operator, with `disaster vouch`.
+The first form covered only the key, so a thief could move it to a report of his own ([Q901](Q901-a-thief-reuses-an-endorsement.md)). The endorsed key now signs the whole report.
+A second reader found one gap by reading: a home whose own checkpoint is below version 4 stores that key unmasked, so a copy made after it has reported could sign another report.
 Any other report still gives its certificates and blocks, which prove themselves. So a thief can neither take a seat, nor pass for a witness, nor hold a plan up.
 
 | Other rule | Why not |

@@ -63,10 +63,9 @@ fn a_gateway_exits_when_a_write_fails_and_takes_the_order_after_a_restart() {
     let no_room = Rlimit { current: Some(1), maximum: Some(1) };
     prlimit(Some(Pid::from_child(&process.0)), Resource::Fsize, no_room).unwrap();
     // It may settle, since that takes no write, but it cannot be stored.
-    assert_ne!(
-        api.try_post("/v1/payments?wait=0", "invoice", &payment("2", "3", "1.00")).ok().map(|it| it.0),
-        Some(202)
-    );
+    let answer = api.try_post("/v1/payments?wait=0", "invoice", &payment("2", "3", "1.00"));
+    let status = answer.ok().map(|it| it.0);
+    assert!(matches!(status, None | Some(200 | 503)), "{status:?}");
     assert_eq!(eventually("the gateway exits", || process.0.try_wait().unwrap()).code(), Some(1));
     gateway.start();
     assert_eq!((pay("before"), pay("invoice"), banks.balance(2)), (Some(200), Some(200), 999_800));
