@@ -70,8 +70,12 @@ impl Args {
         output: Output,
     ) -> Result<()> {
         let session = Session::open(profile, self.network.timeout).await?;
-        let server = Server::open(config, session.client.clone(), identity).await?;
+        // Whoever finds the port open may send the signal at once, so it is caught before that.
         let mut signalled = std::pin::pin!(epochal_node::stop_signal()?);
+        let server = tokio::select! {
+            server = Server::open(config, session.client.clone(), identity) => server?,
+            () = &mut signalled => return session.close(Ok(())),
+        };
         let url = server.url()?;
         output.show(
             json!({ "url": url, "admin_url": server.admin_url() }),
