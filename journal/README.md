@@ -836,6 +836,7 @@ then dropped is named, with its commit, in its own entry.
 | 093 | 1511c5e | A start that read every changed page |
 | 2722 | afa80a53 | Blocks of 6 MiB |
 | 2820 | 5f712f2b | The binding on `submit_all`, which took 30% off the core's thread and did not raise Python's rate |
+| 2930 | f13bdb03 | The trace of requests by stage, with `bench/probe.py` and the trial of shorter gathering |
 | 2862 | 174b1580 | Hashing the log's tree beside the feeds, and sharing proofs among threads |
 | 1220 | b1d705b7 | A radix sort of a block's writes |
 | 102 | e9d8345 | Hashing on the executor's thread alone |
