@@ -100,6 +100,20 @@ impl Job {
         Self { network, signatures: signatures.clone(), began, rng: Box::new(SeededRng::from_rng(rng)), work }
     }
 
+    /// Its kind.
+    pub fn kind(&self) -> (&'static str, usize) {
+        match &self.work {
+            Work::Payload(_, p) => ("block", p.requests().len()),
+            Work::PayloadPart(..) => ("part", 0),
+            Work::Shards(..) => ("shards", 0),
+            Work::Requests(_, r) => ("admit", r.len()),
+            Work::Batch(b) => ("lead", b.bytes() / 150),
+            Work::Build(_, r, _) => ("build", r.len()),
+            Work::Forwards(..) => ("fwd", 0),
+            _ => ("other", 0),
+        }
+    }
+
     /// Whether a vote or a block waits for this job. Other jobs only add to the load, so it should run before them.
     pub fn is_urgent(&self) -> bool {
         matches!(

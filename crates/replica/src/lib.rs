@@ -39,6 +39,7 @@ mod tuning;
 mod bottleneck;
 mod context;
 mod outbox;
+pub mod probe;
 mod quantile;
 mod replica;
 #[cfg(test)]

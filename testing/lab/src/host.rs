@@ -174,6 +174,7 @@ impl Host<'_> {
         self.unfinished.enter("waiting for the other hosts");
         let zero = self.meet(coordinator.as_deref()).await?;
         let clock = Clock::with_zero_at(zero);
+        eprintln!("ZERO {}", zero.0);
         self.unfinished.enter("offering the load");
         if let Some(load) = &load {
             _ = self.offering.set((load.clone(), clock));

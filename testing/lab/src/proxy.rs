@@ -176,6 +176,7 @@ impl Proxy {
                 }
                 self.connected(from, to).await;
                 sink.write_all(&chunk).await?;
+                if chunk.len() > 4000 { eprintln!("LATE {}", due.elapsed().as_micros()); }
             }
             self.connected(from, to).await;
             sink.shutdown().await

@@ -146,6 +146,7 @@ impl Driver {
                 unpaid.settle(|(peer, class), credit| machine.pay(now, peer, *class, credit.length));
             let due = machine.deadline().min(retry);
             self.metrics.record_turn(began.elapsed());
+            if began.elapsed().as_micros() > 300 { epochal_replica::probe::line(format_args!("J turn 0 0 {} 0", began.elapsed().as_micros())); }
             let deadline = if shares.is_empty() { self.clock.instant_of(due) } else { Some(began) };
             inputs = self.inbox.take_all(deadline);
         }

@@ -209,7 +209,9 @@ fn run_job(
     let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
     let before = spent();
     let idle = IdleWorkers { count: jobs.idle_takers(), are_contended: contention.is_high(Instant::now()) };
+    let ((kind, count), began) = (job.kind(), Instant::now());
     let step = job.step(verifier, idle);
+    epochal_replica::probe::line(format_args!("J {kind} {count} {} {} {}", (began - given.min(began)).as_micros(), began.elapsed().as_micros(), spent().saturating_sub(before).as_micros()));
     let waiting_since = given + spent().saturating_sub(before);
     contention.record(waiting_since.elapsed(), Instant::now());
     match step {
@@ -269,7 +271,9 @@ fn run_lane(
             inbox.push(Input::Event(Event::TaskDone(task_result)));
         };
         trust_file.into_iter().for_each(TrustSaver::save);
+        let began = Instant::now();
         store.run(lane, batch, report).map_err(Error::DiskFailed)?;
+        epochal_replica::probe::line(format_args!("J {lane:?} 0 0 {} 0", began.elapsed().as_micros()));
         stalls.on_idle(lane);
     }
 }

@@ -219,6 +219,11 @@ impl ExecutorHandle {
             out.reached(Milestone::CloseProposed);
         }
         stage("executed", at.height);
+        for entry in execution.entries.iter() {
+            if let Some(key) = entry.request().and_then(|it| crate::probe::key(it.0)) {
+                crate::probe::line(format_args!("X {key} {} {}", entry.position.0, at.height.0));
+            }
+        }
         self.directory.push(update);
         self.executed.push_back((at, execution));
         self.executed.back()

@@ -112,6 +112,7 @@ impl Mempool {
         mut eligible: impl FnMut(&Request) -> bool,
         mut otherwise: impl FnMut(CallId, &Request),
     ) -> usize {
+        crate::probe::mark("admit", batch.calls.iter().map(|it| &it.1));
         let (given, connection, mut joined) = (batch.calls.len(), batch.connection, 0);
         batch.calls.retain(|(call_id, request)| {
             if !eligible(request) {
@@ -162,6 +163,7 @@ impl Mempool {
             self.unchecked_units -= taken;
             self.next_check = now + pace / 3;
             self.jobs_begun += 1;
+            crate::probe::mark("job", &requests);
             self.checking.insert(self.jobs_begun, (calls, taken));
             out.work(Work::Requests(Checker::Mempool { job: self.jobs_begun }, requests));
         }
@@ -268,6 +270,7 @@ impl Mempool {
                 self.is_window_full = self.pool.has_queued();
                 return messages;
             }
+            crate::probe::mark("fwd", &batch);
             messages.push(Forward { requests: batch, light });
         }
     }

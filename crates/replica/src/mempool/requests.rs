@@ -409,6 +409,7 @@ impl Requests {
         if !self.mempool.is_empty()
             && let Some(receipts) = Receipts::gather(executions, commit_proof, |id| self.mempool.remove(id))
         {
+            crate::probe::mark("rcpt", receipts.entries().iter().filter_map(|it| it.request().map(|it| it.0)));
             out.push(Action::Receipts(receipts));
         }
     }

@@ -425,6 +425,7 @@ impl Proposer {
             coding: body.shards.as_ref().map(Shards::coding),
         };
         stage("proposed", header.height);
+        crate::probe::line(format_args!("P {} {} {} {} {} {}", body.payload.requests().len(), confirm as u8, timing.pace(cx).as_micros(), timing.processor_wait(cx.now).as_micros(), timing.qc_latency().as_micros(), body.shards.is_some() as u8));
         if has_own_qc {
             term.justified = high_qc.vote_data.block.height;
             term.awaited.retain(|&height| height > term.justified);

@@ -90,6 +90,7 @@ pub(crate) struct ProposalQueue {
 impl ProposalQueue {
     /// Queues what a peer has forwarded, under its member's flow. The first `light` go ahead of the rest of that flow.
     pub fn push(&mut self, flow: Flow, batch: Payload, light: usize, now: Time, secrets: &mut SeededRng) {
+        crate::probe::mark("lin", batch.requests().iter());
         self.since = Some(now);
         for request in batch.requests().iter().filter(|request| request.is_costly()) {
             let waiting = self.costly.entry(flow.key).or_default();
@@ -235,6 +236,7 @@ impl ProposalQueue {
             let job = self.running_due.iter().position(|&due| due == batch.due);
             self.running_due.remove(job.expect("each job of this term is listed"));
             self.has_checked = true;
+            crate::probe::mark("ready", &batch.requests);
             self.checking -= batch.given;
             self.ready_bytes += batch.bytes;
             if !batch.requests.is_empty() {
@@ -311,6 +313,7 @@ impl ProposalQueue {
         let check =
             BatchCheck { slices: self.unchecked.take(self.grown(limits::CHECK_BATCH), room), names, due };
         self.checking += check.requests().count();
+        crate::probe::mark("ljob", check.requests());
         check
     }
 

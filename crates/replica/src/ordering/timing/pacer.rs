@@ -96,6 +96,7 @@ impl Pacer {
         let delay = self.qc_latency.saturating_sub(fixed);
         let queued = delay.mul_f64(delay.div_duration_f64(SATURATED).min(1.0));
         let starved = (WAITS_APART * self.starved).min(delay.mul_f64(MOST_DELAYS));
+        if crate::probe::knob("fixed") { return least; }
         least.max(queued.max(starved).min(SLOWEST_PACE))
     }
 
