@@ -25,18 +25,19 @@ def analyse(out,err,spans,full):
     def b(n,s,h,t):
         c=[x for x in B.get((n,s,h),[]) if abs(x-t)<1500]
         return min(c,key=lambda x:abs(x-t)) if c else None
-    rows=[]
+    rows=[];bad=D(int)
     for l in open(out/'transfers.csv'):
         w=l.split(',')
         if w[8] not in X: continue
         key=X[w[8]];r=R[key]
         try:
-            e=r['admit'][1];L=r['ready'][1];h,t=H[e,w[8]]
+            e=r['admit'][1];L=r['ready'][1];h,t=H[e,key]
             ts=[int(w[5])/1e3]+[r[s][0] for s in('admit','job','fwd','lin','ljob','ready')]+[b(L,'proposed',h,t),b(L,'published',h,t),b(L,'certified',h,t),r['rcpt'][0],int(w[6])/1e3]
             if None not in ts: rows.append((ts,e,L))
-        except Exception: pass
+            else: bad[str(ts.index(None))]+=1
+        except Exception as x: bad[repr(x)[:14]]+=1
     names='in gath adm hop lq lchk pace pub qc commit out'.split()
-    print(f'proxy late {q(late,.5):.1f} {q(late,.99):.1f}; rows {len(rows)}')
+    print(f'proxy late {q(late,.5):.1f} {q(late,.99):.1f}; rows {len(rows)} of {len(X)} bad {sorted(bad.items(),key=lambda x:-x[1])[:2]}')
     for a,z in spans:
         a*=1e3;z*=1e3
         rs=sorted((r for r in rows if a<=r[0][0]<z),key=lambda r:r[0][-1]-r[0][0])

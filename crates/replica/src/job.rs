@@ -116,7 +116,7 @@ impl Job {
 
     /// Whether a vote or a block waits for this job. Other jobs only add to the load, so it should run before them.
     pub fn is_urgent(&self) -> bool {
-        matches!(
+        (crate::probe::knob("fifo") && matches!(self.work, Work::Requests(..) | Work::Batch(..))) || matches!(
             self.work,
             Work::Payload(..)
                 | Work::Shards(..)

@@ -52,7 +52,7 @@ impl PayloadPart {
     /// Divides a payload into equal parts that cover it: at least one, and at most one more for each idle worker.
     pub fn split(payload: Payload, idle: IdleWorkers) -> Vec<Self> {
         let requests = payload.requests().len();
-        let least = if idle.are_contended { MIN_THRIFTY_PART } else { MIN_PART };
+        let least = if crate::probe::knob("split") { 128 } else if idle.are_contended { MIN_THRIFTY_PART } else { MIN_PART };
         let parts = (requests / least).clamp(1, 1 + idle.count);
         let tally =
             Arc::new(Tally { unfinished: AtomicUsize::new(parts), has_failed: AtomicBool::new(false) });

@@ -161,7 +161,7 @@ impl Mempool {
             }
             assert!(taken > 0, "the count of unchecked units follows the queue");
             self.unchecked_units -= taken;
-            self.next_check = now + pace / 3;
+            self.next_check = now + if crate::probe::knob("gath") { pace } else { pace / 3 };
             self.jobs_begun += 1;
             crate::probe::mark("job", &requests);
             self.checking.insert(self.jobs_begun, (calls, taken));

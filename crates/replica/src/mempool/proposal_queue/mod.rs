@@ -294,7 +294,7 @@ impl ProposalQueue {
             && self.ready_bytes < blocks_ahead * block_bytes
             && (self.unchecked.len() >= self.grown(FULL_BATCH) || out.poll(self.next_check))
         {
-            self.next_check = cx.now + pace / 8;
+            self.next_check = cx.now + if crate::probe::knob("lead") { pace / 2 } else { pace / 8 };
             let check = self.next_job(cx.now, block_bytes, &mut out.rng);
             out.work(Work::Batch(check));
         }
