@@ -72,7 +72,7 @@ def run(name,knobs,flags,main=False,full=True):
         s=json.load(open(out/'summary.json'));print('p50',s['p50_ms'],'worst',s['worst_window_p99_ms'])
         print('p99s',*(l.split(',')[4].split('.')[0] for l in list(open(out/'timeline.csv'))[1:]))
         if main and full: analyse(out,r.stderr,[(10,16),(36,40)],True);analyse(out,r.stderr,[(1,10),(16,24),(24,33),(33,36)],False)
-        elif main: analyse(out,r.stderr,[(1,33),(36,40)],False)
+        elif main: analyse(out,r.stderr,[(1,33),(33,36),(36,40)],False)
         else: analyse(out,r.stderr,[(0,10)],full)
     except Exception as e:
         import traceback;print(traceback.format_exc()[-400:],re.sub(r'LATE \d+\n','',r.stderr)[-300:])

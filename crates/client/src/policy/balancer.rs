@@ -224,7 +224,8 @@ impl<V: Validator> Balancer<V> {
 /// The order of preference. While the home straggles, one that is known to be prompt goes before it. An unknown one might be
 /// far away, and so no better.
 fn in_order<V: Validator>(validators: &[V], now: Time) -> impl Iterator<Item = &V> {
-    let detour = if validators.first().is_some_and(|home| home.health().straggles(now)) {
+    static STAYS: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("KNOBS").is_ok_and(|it| it.contains("home")));
+    let detour = if !*STAYS && validators.first().is_some_and(|home| home.health().straggles(now)) {
         validators.iter().find(|validator| validator.health().is_prompt(now))
     } else {
         None

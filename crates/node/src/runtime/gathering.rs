@@ -63,10 +63,12 @@ impl Load {
 
     fn period(&mut self, now: Instant, latency: Duration) -> Duration {
         let span = now - self.since;
+        let latency = if epochal_replica::probe::knob("net") { latency.saturating_sub(Duration::from_millis(240)) } else { latency };
         if span >= SAMPLE {
             let awake = (self.awake_before + (now - self.awake_since)).div_duration_f64(span);
             let fullness = ((awake - BUSY.start) / (BUSY.end - BUSY.start)).clamp(0.0, 1.0);
             let calls = (self.calls as f64 / span.as_secs_f64() / MANY_CALLS).min(1.0);
+            epochal_replica::probe::line(format_args!("J gather {} {} {} 0", (self.pressure * 100.0) as u64, FULL_PERIOD.max(latency / LATENCY_DIVISOR).mul_f64(self.pressure).as_micros(), (awake * span.as_micros() as f64) as u64));
             let kept = 0.75f64.powf(span.div_duration_f64(SAMPLE));
             *self = Self::new(now, self.pressure * kept + fullness * calls * (1.0 - kept));
         }
