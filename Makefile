@@ -1,6 +1,6 @@
 # make quick   format, lints and the tests of the pure crates. It installs nothing.
 # make test    every check. It needs Rust, a C compiler, Go and Node.js, and installs whatever else it lacks.
-# make dist    builds a release into dist/, and runs every part of it. It needs Debian, and root or sudo.
+# make dist    builds a release into dist/, and runs every part of it. It needs Debian, Node.js, and root or sudo.
 #
 # Each step of `make test` is a target too, such as `make doc` or `make spec`.
 
@@ -20,7 +20,7 @@ LINTING := CARGO_TARGET_DIR=$(TARGET)/lint
 
 # Each of these folders has a script, `check`, that prepares what it needs and then checks the folder.
 COMPUTED_FOLDERS := spec testing/sim fuzz bench
-LOCALNET_FOLDERS := sdk/python sdk/java sdk/faults sdk/gateway proto deploy crates/node/console crates/gateway/page
+LOCALNET_FOLDERS := sdk/python sdk/java sdk/node sdk/faults sdk/gateway proto deploy deploy/containers crates/node/console crates/gateway/page crates/follower/page
 
 COMPUTING := $(COMPUTED_FOLDERS) deny format lint doc contained doctests gateway-clients next-wire clockless-tests
 

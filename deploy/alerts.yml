@@ -24,7 +24,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The node has no recent certificate, and is turning clients away."
-          action: "If its role is `replaying` or `copying`, wait. Otherwise follow docs/runbooks.md#a-lost-quorum"
+          action: "If its role is `replaying` or `copying`, wait. Otherwise follow docs/operate/runbooks.md#a-lost-quorum"
 
       - alert: EpochalNeedsOperator
         expr: epochal_trouble == 1
@@ -32,7 +32,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The node cannot go on by itself. The console says what it needs."
-          action: "Do what the console or /ready says. Most often that is docs/runbooks.md#renew-trust"
+          action: "Do what the console or /ready says. Most often that is docs/operate/runbooks.md#renew-trust"
 
       - alert: EpochalCosignerUnavailable
         expr: epochal_seated == 1 and epochal_cosigner_ready == 0
@@ -40,7 +40,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The node has a seat and cannot use its cosigner, so it does not vote."
-          action: "Follow docs/runbooks.md#the-cosigner-is-down"
+          action: "Follow docs/operate/runbooks.md#the-cosigner-is-down"
 
       - alert: EpochalSeatIdle
         expr: epochal_seated == 1 and epochal_voting == 0
@@ -56,7 +56,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The node sees less than a quorum of the stake voting."
-          action: "If the other members are well, check your own network. Otherwise follow docs/runbooks.md#a-lost-quorum"
+          action: "If the other members are well, check your own network. Otherwise follow docs/operate/runbooks.md#a-lost-quorum"
 
       - alert: EpochalMarginThin
         expr: (epochal_stake_whole - epochal_stake_quorum) / epochal_stake < 0.1 and epochal_stake_voting >= epochal_stake_quorum
@@ -80,7 +80,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A peer follows a history that contradicts this node's."
-          action: "The log names the peer. Follow docs/runbooks.md#a-conflict"
+          action: "The log names the peer. Follow docs/operate/runbooks.md#a-conflict"
 
       - alert: EpochalRebuilding
         expr: epochal_voting == 1 and epochal_whole == 0
@@ -88,7 +88,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The validator votes, but cannot serve the whole history, so it is no margin."
-          action: "Tell the others to replace no disk. `epochal status` shows its gap, or says that its own archive fails. If all have the gap, follow docs/history.md#a-gap-that-nobody-can-fill"
+          action: "Tell the others to replace no disk. `epochal status` shows its gap, or says that its own archive fails. If all have the gap, follow docs/operate/history.md#a-gap-that-nobody-can-fill"
 
       - alert: EpochalHistoryUnderHeld
         expr: epochal_history_least_held_stake < epochal_stake_quorum
@@ -111,7 +111,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A validator has signed twice."
-          action: "The culprit loses its seat at the next close, which the governors can call now. If its key had retired, they follow docs/runbooks.md#decide-on-an-accusation"
+          action: "The culprit loses its seat at the next close, which the governors can call now. If its key had retired, they follow docs/operate/governing.md#decide-on-an-accusation"
 
       - alert: EpochalRollCallStuck
         expr: epochal_roll_call_open == 1 and changes(epochal_epoch[10m]) == 0
@@ -138,7 +138,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The slowest 1% of requests wait over two seconds."
-          action: "Check the clock and the disk's latency, and find the bottleneck by docs/operating.md#watching"
+          action: "Check the clock and the disk's latency, and find the bottleneck by docs/operate/monitoring.md#the-bottleneck"
 
       - alert: EpochalOverloaded
         expr: rate(epochal_problems_total{code="BUSY"}[1m]) > 1
@@ -154,7 +154,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.name }} and this node are a wire version apart. Two apart, they could not connect."
-          action: "Take no further release until whichever of you is behind has followed docs/runbooks.md#upgrade"
+          action: "Take no further release until whichever of you is behind has followed docs/operate/upgrading.md"
 
       - alert: EpochalTransfersStopped
         expr: rate(epochal_transfers_total[5m]) == 0 and rate(epochal_transfers_total[1h]) > 1
@@ -185,7 +185,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "At this rate the disk of {{ $labels.folder }}/ is full within three days."
-          action: "Enlarge the disk, or archive and prune by docs/storage.md#the-archive"
+          action: "Enlarge the disk, or archive and prune by docs/operate/storage.md#the-archive"
 
       - alert: EpochalDiskNearlyFull
         expr: epochal_disk_free_bytes / epochal_disk_size_bytes < 0.05
@@ -193,7 +193,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The disk of {{ $labels.folder }}/ is over 95% full. The node stops when a write fails."
-          action: "Enlarge the disk, or archive and prune by docs/storage.md#the-archive"
+          action: "Enlarge the disk, or archive and prune by docs/operate/storage.md#the-archive"
 
       - alert: EpochalArchiveBehind
         expr: epochal_archive_lag_entries > 0
@@ -232,11 +232,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A client's token expires within a week."
-          action: "config.toml shows whose it is. List a new one under another name, by docs/operating.md#letting-clients-in"
+          action: "config.toml shows whose it is. List a new one under another name, by docs/operate/access.md"
 
       - alert: EpochalKeyChangePending
         expr: epochal_own_key_changes > 0
         labels: {severity: page}
         annotations:
           summary: "One of your offline keys has asked to replace the other. If that was not you, it is stolen."
-          action: "If you did not ask for it, answer within the delay by docs/runbooks.md#recover-an-operator-key"
+          action: "If you did not ask for it, answer within the delay by docs/operate/runbooks.md#recover-an-operator-key"

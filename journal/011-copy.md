@@ -12,7 +12,7 @@ with no snapshot. A node with an old disk, a damaged one, or half a copy needs n
 
 These were judged by argument and arithmetic, and not built.
 
-**Choice.** `docs/state.md` describes it. The copier hashes what it has, and a chunk carries only the pages that differ, so
+**Choice.** `docs/internals/state.md` describes it. The copier hashes what it has, and a chunk carries only the pages that differ, so
 an empty, old, damaged or half-copied file is one case with one code path, and nothing but "this is not a state" is ever
 recorded. The siblings in each chunk's proof show what else there is to fetch. The cost is that every pass reads the whole
 local file, even to repair one page.

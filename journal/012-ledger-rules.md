@@ -25,7 +25,7 @@ microsecond, but not well under it. The last row outgrows the example's 64 MiB c
 the list. Rolling back drops a version. At a block's end only members whose pointer changed are encoded and compared, so
 an answer changes at most 20 words of the state (a test holds it to that), whatever the size of the committee.
 
-**Choices where the design was silent.** `docs/ledger.md` has the rules.
+**Choices where the design was silent.** `docs/reference/ledger.md` has the rules.
 
 - Leaves and cuts are judged one at a time. All-or-none would let one large leaver hold up every small one.
 - Evidence needs the keys of past epochs. One 32-byte record for each seat of each epoch is 1.75 MB a year at 150 seats and

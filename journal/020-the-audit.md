@@ -4,7 +4,7 @@
 
 **Choice.** `bench/audit` draws its own workloads and faults, and judges the clients' records with a checker of its own.
 The SDK hides a bad answer by going elsewhere, so probes also ask each node directly. Only they found the first failure.
-[docs/assurance.md](../docs/assurance.md) has the latest results.
+[docs/internals/assurance.md](../docs/internals/assurance.md) has the latest results.
 
 **Found.** Each fix has a test that was seen to fail without it.
 

@@ -53,7 +53,7 @@ only some of it comes back. When a build starved that last run of processor time
 second is up to 27 million words, so that would have been as many passes. It now gathers words by chunk, in the memory that the
 cache will have, and a lap also ends after 30 million records (9be90b0). The old redo was never timed at that size.
 
-**Open.** [docs/sizing.md](../docs/sizing.md) has the figures.
+**Open.** [docs/operate/sizing.md](../docs/operate/sizing.md) has the figures.
 - After a whole lap at that rate, four validators on one disk took 16.6 s to give receipts again, which the lab calls a stall. A
   start writes the pages that it redoes, and then reads them back to fill the cache. It should hand them over as dirty pages,
   and [now does](035-redo-in-memory.md).

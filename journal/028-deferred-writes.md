@@ -26,7 +26,7 @@ The run needs 24,000 scattered writes a second, one for each account touched. No
 **Choice.** A word in a `BTreeMap` is over a hundred times smaller than its page, so a fraction of the tree's memory holds one
 for every second page of the state. By then a stretch of the file is worth one large read and one large write. The words are
 already in the log, so nothing new has to survive a crash but a position for each of 32 bands. All of it is inside `storage`.
-[state.md](../docs/state.md#when-the-state-is-over-twice-the-cache) has the rules.
+[state.md](../docs/internals/state.md#when-the-state-is-over-twice-the-cache) has the rules.
 
 **What it costs.** About as many bytes are written as before, and as many again are read. One ledger alone is no faster, since
 it waits for its reads: 29,640 and 34,840 Zipf transfers a second at 12 GB, against 34,640 on another machine before. With 1 GB

@@ -35,7 +35,7 @@ saved little, and would map every large block. With four validators at 20,000 a 
 transfer before and 43–45 after, in three runs each. A trim took 1.3 to 2.8 ms there. It was not timed with a heap of gigabytes.
 
 **The rule** is [`bench/large/flat`](../bench/large/flat). It was committed (f58d561) before any hour was run with it. It reads a
-trend and not the peaks, which follow the faults. The hour passed: [docs/sizing.md](../docs/sizing.md#measured-a-soak-of-one-hour)
+trend and not the peaks, which follow the faults. The hour passed: [docs/operate/sizing.md](sizing-history.md#measured-a-soak-of-one-hour)
 has the figures. To see it fail, we added each of these in turn to that hour's samples, and each was refused: the old hour's
 least rise in memory, and in connections; a byte for each transfer; a file for each change of member; 8 MiB of disk each half
 hour. The old hour's own samples were not kept.

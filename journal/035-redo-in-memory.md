@@ -40,7 +40,7 @@ On the same data with a cache of 256 MiB, a start went from 17.2 s to 4.4.
 **Wrong guess.** That the first lap after a start should take one minute, to get the redo short again. A second lap of effects adds
 only their reading to a start, since the pages are the same, and the hurry would fall on a disk that votes need. It was taken out.
 
-**Open.** A start is not within 10 s at 400 GB: [sizing.md](../docs/sizing.md) projects two minutes. Most of that is hashing the pages
+**Open.** A start is not within 10 s at 400 GB: [sizing.md](../docs/operate/sizing.md) projects two minutes. Most of that is hashing the pages
 that were dirty, whose hashes were not yet saved. To save them more often would rewrite a 3 GB file in scattered blocks, so it needs
 a log of hashes; and the tree would have to be built on many threads. Neither is built.
 

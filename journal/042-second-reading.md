@@ -34,7 +34,7 @@ authors. Five gaps were known and open.
 
 ## Liars in a row
 
-[The figures](../docs/assurance.md#byzantine-leaders-in-a-row): five liars among twenty pass 5 s in 2 of 100 runs, if they also refuse to hand over.
+[The figures](../docs/internals/assurance.md#byzantine-leaders-in-a-row): five liars among twenty pass 5 s in 2 of 100 runs, if they also refuse to hand over.
 
 | Option | |
 |---|---|

@@ -56,7 +56,7 @@ With seed 2 the hour then passed, at 756ea0e: memory rose by 0.2 to 1.6 MiB, whe
 
 Slabs of the cache's own were not tried: a restart would have had to copy each redone page into them, under one lock.
 
-**What grows with the log** was measured and left: [docs/sizing.md](../docs/sizing.md#what-grows-with-the-log) has the arithmetic. To fold
+**What grows with the log** was measured and left: [docs/operate/sizing.md](../docs/operate/sizing.md#what-grows-with-the-log) has the arithmetic. To fold
 manifests together would change the format of the only record of what was pruned. To drop a client's old checkpoints would leave it unable to
 show where a rival history forks.
 

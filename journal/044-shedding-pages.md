@@ -29,7 +29,7 @@ for a commit, a sync and a flush together. A transfer held 8 KiB to remember 16 
 pinned pages until there are places to spare. A shed page is its changed records, about 200 bytes with one. It can be committed,
 rolled back and flushed as it is. If it is wanted whole, the file's page is read, the records are applied, and the result is checked
 against the tree like any other. Values are absolute, so it does not matter how much of a flush the read has seen. Nothing on disk
-changed, nor the order of any write. [state.md](../docs/state.md#reading-pages) has the bounds. Rounds of deferred writes also keep
+changed, nor the order of any write. [state.md](../docs/internals/state.md#reading-pages) has the bounds. Rounds of deferred writes also keep
 one buffer now, where they took two for each chunk.
 
 One run each, on four cores, with another run on four others. The rate is from second 12 to 32, and clients give up at 72.

@@ -13,7 +13,7 @@ thought of. A seed also asked for progress only after the faults had ended, so a
 | An attacker written from nothing | To stay in the committee it must execute blocks and answer roll calls, so it would be a second replica |
 | **Real replicas as puppets, with filters and rules round them, bred by the harm that they do** | An empty strategy is an honest validator, so shrinking leaves just the attack |
 
-[docs/simulator.md](../docs/simulator.md#the-adversary) describes it. It sees only events and actions. Even memory is measured from outside, by
+[docs/internals/simulator.md](../docs/internals/simulator.md#the-adversary) describes it. It sees only events and actions. Even memory is measured from outside, by
 delivering each payload in a buffer that counts itself until it is dropped. One core runs two to five trials a second.
 
 ## Faults planted back

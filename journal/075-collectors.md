@@ -4,7 +4,7 @@
 certificate. Two of them only carry a certificate back from the leader. With 80 ms between sites that is 80 ms of every transfer,
 and 160 ms of one that just misses a handover.
 
-Figures are from `epochal-sim load`, one run each, in ms. [docs/performance.md](../docs/performance.md) has real ones.
+Figures are from `epochal-sim load`, one run each, in ms. [docs/reference/performance.md](../docs/reference/performance.md) has real ones.
 
 | p50 / worst-window p99 | Before | Collectors |
 |---|---|---|

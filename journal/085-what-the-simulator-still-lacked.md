@@ -28,7 +28,7 @@ That count is from one run for 34 of them and smaller runs for the rest, all bef
 
 ## Against the lab, again
 
-One seed each, before terms were shortened. The lab's figures are those of `docs/performance.md` at 692ff42. `--cpu-percent` was set so that the processor time for a
+One seed each, before terms were shortened. The lab's figures are those of `docs/reference/performance.md` at 692ff42. `--cpu-percent` was set so that the processor time for a
 transfer was about the lab's, and not from the latency.
 
 | Load | Lab | Simulator | Off by |

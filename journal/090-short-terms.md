@@ -21,7 +21,7 @@ Short terms leave little room for a leader and its voters to disagree on their l
 A term is 250 ms or five such rounds, by the median of nine earlier leaders. Four rounds took 16% off the censors' figure, and added 5% to the
 worst window of nine validators. The grace period is one timeout.
 
-From `epochal-sim load`, one run each, in ms. [docs/performance.md](../docs/performance.md) has real runs. Sites are 80 ms apart, and the five regions have uneven stake. "Before" is 13cbb57, so "after" includes
+From `epochal-sim load`, one run each, in ms. [docs/reference/performance.md](../docs/reference/performance.md) has real runs. Sites are 80 ms apart, and the five regions have uneven stake. "Before" is 13cbb57, so "after" includes
 [journal 089](089-overlapping-the-handover.md).
 
 | | Before | After |

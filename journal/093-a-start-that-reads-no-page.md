@@ -18,7 +18,7 @@ A deferred state already started from dirty words, so both kinds now start in on
 the early passes that a long redo needed ([journal 035](035-redo-in-memory.md)). The journal needs no argument for safety: the root is checked against the log,
 and if it is wrong every page is hashed.
 
-**Measured.** [The sizing guide](../docs/sizing.md#measured-the-longest-redo) has the runs. A quorum voted after 3.4 s on four cores each, and after 2.8 s on one
+**Measured.** [The sizing guide](sizing-history.md#measured-the-longest-redo) has the runs. A quorum voted after 3.4 s on four cores each, and after 2.8 s on one
 large machine. Sorting nine million transfers' effects takes 1.5 to 2.5 s of that.
 
 **What it costs.** About 60 bytes written for each transfer. And the first seconds are served from a cold cache. With a disk each, the backlog was gone after 13 s.

@@ -31,7 +31,7 @@ The archive's lag is read from the store at each scrape. A gauge that the archiv
 
 ## The console
 
-The banner shows the lost-quorum section of `docs/runbooks.md`, which is built into the node, so the two cannot drift apart.
+The banner shows the lost-quorum section of `docs/operate/runbooks.md`, which is built into the node, so the two cannot drift apart.
 
 **Found by looking.** With three of seven validators down, the page said that 66.7% of the stake was short and drew all of it red, since nobody votes
 in a halt. It now draws those that are timing out apart from those that are silent, and says how much must come back: 9.5%.

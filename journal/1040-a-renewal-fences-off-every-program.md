@@ -24,7 +24,7 @@ The old fence was wider open than S54. It was a checkpoint in the position file,
 | Let a program that is behind adopt the renewed file | It would jump from a rival to the truth unawares, and its caller would keep the rival's entries. Fetching the checkpoints shows the conflict |
 | **A record of its own, read after each answer** | Chosen. The trust file's format stays at 1, and the position file loses its fence |
 
-[The formats](../docs/formats.md#the-light-client) give the rule. `spec/handover/src/renewal.rs` holds in 86 states, and fails under each of six weakenings. Three of them were not obvious:
+[The formats](../docs/reference/verifying.md#the-light-client) give the rule. `spec/handover/src/renewal.rs` holds in 86 states, and fails under each of six weakenings. Three of them were not obvious:
 
 - **A match does not cover earlier answers.** Retired keys forge an answer, the renewal comes, and a poll brings trust to its checkpoint before the answer is returned. So a call notes how far trust had come when it began.
 - **A starting program reads the record before the trust file,** and a renewal writes them in the other order. Rust's `trust_file::load` and `keep_position_beside` are two calls with any time between them. So there,

@@ -1,7 +1,7 @@
 # 106. Attacking disaster recovery
 
 **Problem.** A recovery checkpoint is the one exception to promise 3, so someone who had written none of it attacked it before it was merged.
-We found no way to lose or move a saved transfer within [the bound](../docs/disaster.md#what-can-be-lost). We found two ways across a recovery without
+We found no way to lose or move a saved transfer within [the bound](../docs/operate/disaster.md#what-can-be-lost). We found two ways across a recovery without
 its digest, one false verdict from the audit, and five ways to block a recovery that the bound allows. Using a recovered network showed two more faults.
 
 | Attack | Cause | Fix |

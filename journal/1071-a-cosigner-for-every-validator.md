@@ -34,7 +34,7 @@ Take four validators of equal stake: A, B, C and V.
 | A cosigner, and no hearing | In a trial, 29 scenarios with forgers who hold whole keys failed, 24 by a fork |
 | **A cosigner, and keep the hearing** | Chosen |
 
-[The protocol](../docs/protocol.md#the-cosigner) has the rules, and [1070](1070-modelling-the-cosigner.md) the models, which corrected nine of them before any code ran.
+[The protocol](../docs/internals/protocol.md#the-cosigner) has the rules, and [1070](1070-modelling-the-cosigner.md) the models, which corrected nine of them before any code ran.
 
 ## Choices inside the design
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The cosigner replaced the start's waits, and the documents gained five promises about copies (P57 to P61 of [the list](../docs/promises.md)). After [1080](1080-cosigners-in-the-lab.md)
+The cosigner replaced the start's waits, and the documents gained five promises about copies (P57 to P61 of [the list](../docs/reference/promises.md)). After [1080](1080-cosigners-in-the-lab.md)
 the outside checker started a cosigner for each validator, but hardly ever harmed one, so it said nothing of those promises. The scripts below were written from the documents alone.
 
 ## What a script may demand

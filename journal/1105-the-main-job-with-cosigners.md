@@ -5,7 +5,7 @@ worst-window p99 under 650 ms, with every newcomer seated? It was 12,545 ms at 1
 crowded machines with 2 GB of state that 30 newcomers fell behind by themselves. So the set-up is the earlier one, 36 machines of eight cores and three for the load, and there are three runs.
 
 **The answer is no.** Every newcomer was seated and the checker passed, but the worst window was 907 to 1,060 ms. The last column is a control on the same machines, made afterwards with the third run's seed. On other
-machines that commit had given 565 to 664, with a p50 of about 290. [The performance page](../docs/performance.md#the-main-job) has the command.
+machines that commit had given 565 to 664, with a p50 of about 290. [The performance page](../docs/reference/performance.md#the-main-job) has the command.
 
 | | 5bafe038: seed 4301 | 4302 | 4303 | d881327: 4303 |
 |---|---|---|---|---|

@@ -5,7 +5,7 @@ declared sites, and votes pass payloads on every link. Is it now under 650 ms, a
 and the rate needs hundreds of cores. The set-up is the earlier one, 36 machines of eight cores, with six and not three for the load.
 
 **Both answers are no.** The median fell by 100 ms, but the worst window met its target in only one run of three. 150 validators settle about 100,000 a second.
-[The performance page](../docs/performance.md) has the commands and every run. The last column is from other machines, whose hosts withheld three times as much, and there was no control on these.
+[The performance page](../docs/reference/performance.md) has the commands and every run. The last column is from other machines, whose hosts withheld three times as much, and there was no control on these.
 **So part of the gain is the machines,** and we cannot say how much, or what each change gave. 1b93e7e4 had a worst window of 12,545 ms and a p50 of 351, in one run on a third set.
 
 | | 4b04c57f: seed 4401 | 4402, traced | 4403 | 5bafe038, three runs |

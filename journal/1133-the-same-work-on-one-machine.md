@@ -2,7 +2,7 @@
 
 **The question.** The ledger, the verifier without IFMA and the API were each made cheaper, and each was timed alone on a busy machine. Does a whole network gain on a quiet one?
 
-**Hardly, in processor time or in rate.** Each pair below is three alternating runs. The first two pairs ran on a quiet 32-core EPYC without IFMA. [The performance page](../docs/performance.md#on-one-machine) has the commands.
+**Hardly, in processor time or in rate.** Each pair below is three alternating runs. The first two pairs ran on a quiet 32-core EPYC without IFMA. [The performance page](../docs/reference/performance.md#on-one-machine) has the commands.
 
 | | The newer commit | The older |
 |---|---|---|

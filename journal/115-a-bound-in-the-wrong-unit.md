@@ -1,6 +1,6 @@
 # 115. A bound in the wrong unit
 
-**Problem.** Ten core-hours of [search](../docs/simulator.md#the-adversary) at 4b1a983 found one thing. A leader with 27% of the stake made a validator hold 320 MiB, against a bound of 272. It had sent 80 blocks of
+**Problem.** Ten core-hours of [search](../docs/internals/simulator.md#the-adversary) at 4b1a983 found one thing. A leader with 27% of the stake made a validator hold 320 MiB, against a bound of 272. It had sent 80 blocks of
 2 MiB in two of its views, and the honest views between them failed while others fetched those blocks. Nothing stalled for over a second.
 
 **Cause.** The validator held 160 MiB of blocks, which its limits allow. It held each twice: encoded, to store and serve it, and decoded, to execute it. The bound is a sum of those limits, and was written

@@ -1,6 +1,6 @@
 # 116. A rate limit that dropped its queue
 
-**Problem.** A [search](../docs/simulator.md#the-adversary) at f9c6ab4 halted a handover, with one Byzantine validator of four and production's timers. It took 14 core-minutes, with a seed that had found nothing a few commits
+**Problem.** A [search](../docs/internals/simulator.md#the-adversary) at f9c6ab4 halted a handover, with one Byzantine validator of four and production's timers. It took 14 core-minutes, with a seed that had found nothing a few commits
 earlier. Seven readings and over thirty core-hours of search had missed it.
 
 Two honest validators completed the checkpoint with their own shares, and so entered the next epoch without sending them. The third had to fetch the checkpoint. A node asked one peer every 40 ms, and only at the moment

@@ -9,7 +9,7 @@ The ledger allows that only if a third of the sitting stake or less keeps its se
 tallied, and operators of both must approve. Adopting first takes the close off the survivor's data and keyring, which is safe since every key but the standby has been erased.
 
 **The transfer itself cannot be saved.** It has its receipt once the old committee commits it, when no newcomer need have it, and here every copy is destroyed. Holding the checkpoint back until the newcomers had the entries would
-lose the same transfer in the same disaster. So `docs/disaster.md` was wrong to say that a signed checkpoint frees the old committee from the bound: that takes the entries too. The loss is never silent.
+lose the same transfer in the same disaster. So `docs/operate/disaster.md` was wrong to say that a signed checkpoint frees the old committee from the bound: that takes the entries too. The loss is never silent.
 
 `spec/handover/src/given_up.rs` models the rule. [R2](241-a-signed-close-decides-its-blocks.md) covers survivors that hold blocks of that close, or of a rival.
 

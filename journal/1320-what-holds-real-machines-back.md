@@ -10,7 +10,7 @@ No thread was full, because each waited for another. The simulator's threads wak
 
 ## How we found it
 
-Each node now [counts the time](../docs/operating.md#watching) for which each limit is in force. Credit and the forwarding window, our two suspects, were in force all the time, but only because they follow what is placed: the leader's queue was never empty.
+Each node now [counts the time](../docs/operate/monitoring.md) for which each limit is in force. Credit and the forwarding window, our two suspects, were in force all the time, but only because they follow what is placed: the leader's queue was never empty.
 The first counters blamed the building of blocks, for 62% of the time. A line for each proposal then showed that most blocks took all that had been checked, which was three or four jobs' worth. So a block that is short while a whole job waits now counts against the checks.
 
 ## What each change gained
@@ -47,7 +47,7 @@ Among 24, most seats lead for the first time in a run, and their links have carr
 | Linux's buffers, with BBR | 323 | 413 | 6 |
 | The same, with a view's budget of 64 MiB | 396 | | 6 |
 | Lanes, with nodes forced to keep their hubs | 378 | 200 | 4 |
-| [Large buffers](../docs/sizing.md#links-between-sites) from the start. The hosts withheld 1.3 cores, where they had 0.7 | 324 | 214 | 3 |
+| [Large buffers](../docs/operate/sizing.md#links-between-sites) from the start. The hosts withheld 1.3 cores, where they had 0.7 | 324 | 214 | 3 |
 | The same with CUBIC; 1.2 cores | 379 | 224 | 3 |
 
 A socket's own `SO_RCVBUF` is capped at 208 KiB by default and ends autotuning, so this is left to the operator. The larger budget would double [the longest halt](1321-a-surge-lifts-the-budget.md), and was not kept.

@@ -43,4 +43,4 @@ B3 is untouched: its cure changes the safety rules.
 | Constants of type `Duration` in the whole replica, tests included | 117 | 115 |
 
 The aim of twelve mechanisms and fifty durations for the whole replica is far off. Only about fifteen of those durations are the pacemaker's, and the rest belong to fetching, trust, the mempool and the handover.
-[The protocol](../docs/protocol.md#timeouts) lists the eight, each with a test that fails without it.
+[The protocol](../docs/internals/protocol.md#timeouts) lists the eight, each with a test that fails without it.

@@ -3,7 +3,7 @@
 **The question for many machines.** No run had more than 500 real validators, and that one gave no verdict. A million sockets and 23,000 threads do not fit on one machine.
 Do 1,000 validators in five regions connect and commit, what does each spend when idle and under load, and which step of a handover fails first?
 
-**They do, and a handover of fifty pauses them for half a second. They missed every target for latency, and nearly stopped when a region fell silent.** [The figures](../docs/performance.md#a-thousand-validators) are from single runs, as is every one here.
+**They do, and a handover of fifty pauses them for half a second. They missed every target for latency, and nearly stopped when a region fell silent.** [The figures](../docs/reference/performance.md#a-thousand-validators) are from single runs, as is every one here.
 
 The simulator could not lead the way. It gave a p99 of 649 ms for 300 seats in five regions, at 1,000 transfers a second and through a close. With 1,000 seats it took 18 GB and had not finished one second after four minutes.
 So the [new routes](1361-sums-of-votes.md) are tested among 60 seats that are told that they are vast, and the rest was found with real processes.

@@ -8,7 +8,7 @@ validator of four and a short cut, it helped to replace a transfer that had a re
 **Cause.** Startup trusted the signing record, which a snapshot takes back too. The node counted its own report towards the quorum, so that quorum could miss every honest
 witness of its earlier life. And it sat out only the view where it found them, though it could have been one further.
 
-**Fix.** The [three rules on starting](../docs/protocol.md#recovery): ask a quorum of the others; sit out their view and the next; and on meeting one's own signature
+**Fix.** The [three rules on starting](../docs/internals/protocol.md#recovery): ask a quorum of the others; sit out their view and the next; and on meeting one's own signature
 above the record, sign nothing until the others have certified a later view. The last is the rule that `spec/ordering.py` proves safe for a validator with no memory.
 
 | Option | |

@@ -1,6 +1,6 @@
 # 1411. Python and Java open every key, and seal with libraries
 
-**Problem.** A bank that kept its keys as [keys.md](../docs/keys.md) advises could pay only from Rust. Java did not read a profile at all. Both SDKs could encode every operation of protocol version 2 and prove a return. Neither could
+**Problem.** A bank that kept its keys as [keys.md](../docs/operate/keys.md) advises could pay only from Rust. Java did not read a profile at all. Both SDKs could encode every operation of protocol version 2 and prove a return. Neither could
 seal, open, read the directory, find a payee by BIC, hash a deal, resolve a queue or read limits back. Python's feed did not even give an item's reason code.
 
 | Need | Chosen | Rejected |
@@ -27,5 +27,5 @@ A search now gives the oldest deal that is covered by itself, or else lone payme
 ## `AWS_PROFILE`
 
 The S3 client reads no profiles, so a node under `AWS_PROFILE` signed with the environment's keys or the machine's role, and said nothing. Reading the file ourselves would serve only profiles with static keys, and be wrong for
-single sign-on, `credential_process` and assumed roles. Amazon's own loader knows those, but would be a second source of endpoints and credentials beside [the rules that keep providers apart](../docs/storage.md#s3-settings).
+single sign-on, `credential_process` and assumed roles. Amazon's own loader knows those, but would be a second source of endpoints and credentials beside [the rules that keep providers apart](../docs/operate/storage.md#s3-settings).
 So the archive is refused, by the variable's name. That holds even if the environment has keys too, since either could be meant.

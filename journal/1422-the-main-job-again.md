@@ -3,7 +3,7 @@
 **The questions, written before the runs.** Frozen leaders are now found sooner, the scrub no longer bursts after a close, and a leader's checks grow with the rate. Is the main job's worst window now under 650 ms on 36 machines?
 And 150 validators on those settle 107,000 a second for want of cores: with over twice as many, do they carry 200,000 through a handover, and what is their peak? One machine has neither the sites nor the cores.
 
-**The worst window met its target in two runs of three, and only on machines with IFMA. 78 machines carry 200,000 a second through a handover, with a worst window of 2.8 s.** [The performance page](../docs/performance.md) has every run of c5331648.
+**The worst window met its target in two runs of three, and only on machines with IFMA. 78 machines carry 200,000 a second through a handover, with a worst window of 2.8 s.** [The performance page](../docs/reference/performance.md) has every run of c5331648.
 
 ## Two sets of machines
 

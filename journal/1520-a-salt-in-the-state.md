@@ -21,7 +21,7 @@ A test found a payment's amount in a thousand tries. Listing what each shown has
 | The XOR of all signatures, as 1401 suggested | It is work for each transfer, and it is unsound. Effects list only changed words, and a service can choose its own requests so that their XOR is zero |
 | A salt from the log's root or frontier | Every receipt shows those |
 | One salt among the accounts, and nothing else | It passes H140's test, and leaves the last four rows above |
-| **A hash chain over each block's first request, and salts derived from it** | Chosen. [records.md](../docs/records.md#the-salt) has the rules |
+| **A hash chain over each block's first request, and salts derived from it** | Chosen. [records.md](../docs/reference/records.md#the-salt) has the rules |
 
 **Its place** is the record after the last account. 1401 ruled that out for the sake of the first release's SDKs, but they cannot read protocol 2 anyway. It needs no third file in the store, and state sync,
 audit, backup and recovery carry it as they do any record. A verifier changes in two ways: a record with no currency is no account, and an expiry has a second form.

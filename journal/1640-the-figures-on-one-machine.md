@@ -1,6 +1,6 @@
 # 1640. On one machine, joins and bundles meet their targets, and three things got worse
 
-**Problem.** Failing leaders, overload, bundles and the comparison with CometBFT had no figures from an idle machine for the present design. [The performance page](../docs/performance.md#on-one-machine) has the results. This entry has the method, and what that page leaves out.
+**Problem.** Failing leaders, overload, bundles and the comparison with CometBFT had no figures from an idle machine for the present design. [The performance page](../docs/reference/performance.md#on-one-machine) has the results. This entry has the method, and what that page leaves out.
 
 ## Method
 

@@ -10,7 +10,7 @@ fetch 32 MiB before their next turn, and no honest view ever succeeded.
 - Validators vote for no block that takes its view beyond 32 MiB, and a leader ends its term before that. Each voter sums the lengths in the headers on the branch, so the header needs no running total. One that has
   restarted counts too little, and so never refuses an honest leader.
 - A server sends the headers of the ancestors that do not fit in its answer. A node that has timed out asks for each withheld block of another voter, all at once.
-- A seat's first request for a block has the weight of the heaviest seat. That keeps the [bound](../docs/simulator.md#the-adversary) on what one member is served while another waits, which a lane of its own would not.
+- A seat's first request for a block has the weight of the heaviest seat. That keeps the [bound](../docs/internals/simulator.md#the-adversary) on what one member is served while another waits, which a lane of its own would not.
 - [Timeouts grow without limit](186-timeouts-without-limit.md). With the bound on a view, that is what makes progress certain. The other two make it quick.
 
 **Tests.** In `kept_behind.rs` the transfer now takes 7 s. A second scenario has the attackers ask for each block in turn, as the victim does. The voter, the proposer and the fetcher each have a unit test, and a quarter of the seeds withhold blocks from chosen nodes.

@@ -7,7 +7,7 @@ The member's transfer was never placed. Nor was its `close`, so a handover that 
 a request had to reach a leader, be checked and find room within one term, and nothing carried over to the next.
 
 **Fix.** Each node keeps a short list of its overdue requests at every validator (`mempool/overdue.rs`). A validator checks them whether or not it leads, and its blocks begin with those that it verified earliest.
-[The protocol](../docs/protocol.md#why-every-request-is-placed) has the argument. Each batch in a leader's queue now also expires by its own age.
+[The protocol](../docs/internals/protocol.md#why-every-request-is-placed) has the argument. Each batch in a leader's queue now also expires by its own age.
 
 | Choice | Why |
 |---|---|

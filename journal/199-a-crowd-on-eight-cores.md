@@ -16,7 +16,7 @@ These are the longest waits, in seconds, of three alternating runs on an idle EP
 Each honest node read 5,000 fetches a second, and one sent 419 MB in a run in which it received 7. That work is on the threads that also carry votes and clients' calls, and the attackers' processes took more still to read the
 answers. So a transfer waited for a processor at every step, and views failed.
 
-**Fix.** While checking a block waits for a processor, fetches that no quorum waits for are let through one at a time, in turn by member (`sync/deferred.rs`, and [the protocol](../docs/protocol.md#admission-and-spreading)).
+**Fix.** While checking a block waits for a processor, fetches that no quorum waits for are let through one at a time, in turn by member (`sync/deferred.rs`, and [the protocol](../docs/internals/protocol.md#admission-and-spreading)).
 
 One run each. Other work kept the machine's load between 108 and 260, so each row gives the cores that the run got of its eight.
 

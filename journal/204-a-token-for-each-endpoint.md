@@ -10,7 +10,7 @@ certificate that also named the victim's host, and diverted traffic, it passed f
 
 **Fix.** A credential is an Ed25519 key, and a token is its signature over the endpoint's host and port. A node takes only a token for a name in
 its own config. `banks.pem` says whose each certificate is, and two founders' files or invitations that name one address with different certificates are refused.
-[The API](../docs/api.md#getting-in) has the formats. The command and all three SDKs follow them.
+[The API](../docs/reference/api.md#getting-in) has the formats. The command and all three SDKs follow them.
 
 | Option | |
 |---|---|

@@ -17,7 +17,7 @@ Each `lab` script missed two planted faults in that pass, and none in the last.
 
 ## What the fixes cost
 
-[The performance page](../docs/performance.md#the-scale-model) has the last three runs. Three more were made in the same way at bc9d10ff, a few fixes earlier.
+[The performance page](../docs/reference/performance.md#the-scale-model) has the last three runs. Three more were made in the same way at bc9d10ff, a few fixes earlier.
 
 | | bc9d10ff | 02233261 |
 |---|---|---|

@@ -8,7 +8,7 @@ roll call, the other was seated, and they had 45 of 115. A rise did as well as a
 **Cause.** A close made each join and rise that was answered, whichever others were not.
 
 **Fix.** The ledger cannot tell a newcomer that is kept out from one that stays away, but it can tell what the governors may have counted on. A gain now waits for any missing stake that had been
-asked for by the first roll call after its ceiling was set ([the rule](../docs/ledger.md#what-a-ceiling-counts-on)). A gain that waits is missing in its turn.
+asked for by the first roll call after its ceiling was set ([the rule](../docs/reference/ledger.md#what-a-ceiling-counts-on)). A gain that waits is missing in its turn.
 None waits if the answered gains could give no minority of the sitting stake a third, as when a bank with 10 joins four with 25 each. With many unequal seats that is seldom so.
 
 So whenever a ceiling is used, all the stake that sits or was asked for beside it is there. Under an older ceiling a member takes only what it could have had at an earlier close, with nobody absent. No seating rule

@@ -6,7 +6,7 @@ It is what remained of [J5 and I5](146-a-seat-moves-with-its-answer.md).
 
 **Cause.** A node has one node key. With the new one it observed until a close moved its seat, and the others were no quorum for that close.
 
-**Fix.** A node whose key waits, and that has the seat's voting key, [stands in](../docs/protocol.md#a-stand-in) for the seat. It says so, and its peers take its link for the seat's. One part, `peers/stand_ins.rs`, renames
+**Fix.** A node whose key waits, and that has the seat's voting key, [stands in](../docs/internals/protocol.md#a-stand-in) for the seat. It says so, and its peers take its link for the seat's. One part, `peers/stand_ins.rs`, renames
 peers as events come in and messages go out, so the rest of the replica still knows one key for each seat. The ledger takes the member's `Close` and its claims from either key.
 
 | Other rule | What goes wrong |

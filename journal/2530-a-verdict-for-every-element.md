@@ -6,7 +6,7 @@ The gateway checked the form of every element and read the meaning of about a do
 
 ## The design
 
-`docs/iso20022-elements.md` has a row for every element of the seven messages and the business header. The crate includes that page and parses it once, so the page and the code cannot differ about a refusal. Three tests hold the rest: each element that the reader lets through has one row, each row that takes an element names one that can be read, and each refusal works. `crates/iso20022/check` holds the rows against the official schemas, in both directions.
+`docs/reference/iso20022-elements.md` has a row for every element of the seven messages and the business header. The crate includes that page and parses it once, so the page and the code cannot differ about a refusal. Three tests hold the rest: each element that the reader lets through has one row, each row that takes an element names one that can be read, and each refusal works. `crates/iso20022/check` holds the rows against the official schemas, in both directions.
 No test can show that a row which says "Obeyed" is true. That rests on the tests of each behaviour.
 
 There are four verdicts and not three. A business header's id, or an enquiry's, is neither obeyed nor carried, and calling it either would have been false. Those are "Noted".

@@ -1,6 +1,6 @@
 # 254. S5: the checker called three right closes wrong
 
-**How it showed.** Holding `testing/checker` against `docs/ledger.md` gave three logs that the ledger can write and that the checker named as a wrong committee.
+**How it showed.** Holding `testing/checker` against `docs/reference/ledger.md` gave three logs that the ledger can write and that the checker named as a wrong committee.
 
 | Log | Cause |
 |---|---|

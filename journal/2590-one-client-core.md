@@ -32,7 +32,7 @@ It still owns the search for a profile, the place of its outbox, the file of evi
 | Java | `binding/src/java.rs` (`jni`), `sdk/java`, the library inside the jar | The same, and the loader |
 
 Each SDK changes over in one commit that also deletes its transport, trust, outbox and cryptography. Node.js comes last, on the same queue.
-`binding` depends on `client`, `keys` and `protocol`. It must be drawn in `docs/architecture.md`, or the tidy tests fail.
+`binding` depends on `client`, `keys` and `protocol`. It must be drawn in `docs/internals/architecture.md`, or the tidy tests fail.
 A prototype of 197 lines compiled with both libraries under `unsafe_code = "forbid"`.
 
 ### The native surface

@@ -6,7 +6,7 @@ A false ledger could also erase its key.
 
 **Cause.** It took whatever was certified first, though honest peers were a round trip away. And it took its own ledger for proof that a key was spent.
 
-**Fix.** Retired voting keys can sign anything, but they do not speak for a seat on a link. A node with a key to lose now [hears its committee out](../docs/protocol.md#the-light-client)
+**Fix.** Retired voting keys can sign anything, but they do not speak for a seat on a link. A node with a key to lose now [hears its committee out](../docs/internals/protocol.md#the-light-client)
 (`replica/epoch/hearing.rs`). It follows a checkpoint once over a third of the closing committee has named it, and after a start it executes nothing until as much has named its own.
 After three seconds it goes on, unless [it has been shown a rival](591-a-rival-that-was-shown-in-time.md). A rival still shuts its reads, but if it can reach that third it votes in the true history unaided.
 And a key is erased only when the checkpoint that retired it is beyond doubt.

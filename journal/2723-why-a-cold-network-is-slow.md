@@ -32,7 +32,7 @@ A leader that stays pays this about twice and then keeps its links. It will also
 
 | Option | Verdict |
 |---|---|
-| A larger first window on the routes between sites | It is the last row, and takes no code. [The sizing page](../docs/sizing.md#links-between-sites) now advises it |
+| A larger first window on the routes between sites | It is the last row, and takes no code. [The sizing page](../docs/operate/sizing.md#links-between-sites) now advises it |
 | The node sends padding until each long link's window is large | Not built. The model would pass it by construction, since its windows never shrink. Whether a real window lasts depends on the congestion control and on `tcp_slow_start_after_idle`, and the padding would queue for seconds on a narrow link. It needs real links to judge |
 | The node sets its sockets' buffers | That ends autotuning, and does nothing for the congestion window ([1320](1320-what-holds-real-machines-back.md#cold-connections)) |
 

@@ -7,7 +7,7 @@ A permanent tag costs every validator about 75 bytes for ever, and one request h
 ## The design
 
 The bank keeps its keys, and the ledger keeps what proves them: a count and a running digest. A request says through which position its signer found its keys unused, so the ledger need only stop a key that was used after that.
-[The ledger's page](../docs/ledger.md#key-books) has the rules, and `spec/handover/src/gateway.rs` the model, with the move from permanent tags and an export.
+[The ledger's page](../docs/reference/ledger.md#key-books) has the rules, and `spec/handover/src/gateway.rs` the model, with the move from permanent tags and an export.
 
 | Choice | In place of | Why |
 |---|---|---|
@@ -25,7 +25,7 @@ Only payments with no details share a request. A payee could otherwise not be gi
 Say a key has a record at position *p*, and a second request comes. If *p* is at or before its `checked_through`, the signer's file had the key, since a file gives a position only after it has matched the digest there. If *p* is later, the key's stamp, or the one that stands for its whole bucket, is at least *p*.
 The book's requests are also held against the permanent tags, and a client with a book gets no new permanent tag. So the two kinds exclude each other in either order, with no fence at the move.
 
-This needs a position to mean one history. A disaster recovery keeps that within [its bounds](../docs/disaster.md#what-can-be-lost), and an export changes the network's id, which every signature covers.
+This needs a position to mean one history. A disaster recovery keeps that within [its bounds](../docs/operate/disaster.md#what-can-be-lost), and an export changes the network's id, which every signature covers.
 
 ## The tests of each flaw
 

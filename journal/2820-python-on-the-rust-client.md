@@ -59,7 +59,7 @@ signed the next, and a burst of 32 took three blocks. Each block costs a certifi
 The third row is the opposite mistake. If 2,000 callers all sign before any request leaves, the network and the program take turns to wait.
 
 Handing a burst to `Client::submit_all`, where each call had gone to `submit`, cut the core's own thread from 28, 30 and 27 µs a transfer to 22, 20 and 17.
-Python's rate did not change, since its own thread is the limit. The core does not do it yet.
+Python's rate did not change, since its own thread is the limit.
 
 ## The two gaps of `Client::open`
 

@@ -15,5 +15,4 @@ The testers of the staying leader, the index, the gateways and the SDKs left the
 | Outboxes | Six hosts that share a sender with half tags got 11 needless *unknown* answers in 480. After any waiver, an import cannot tell waived gaps from others | S905, S906 |
 | The SDKs | A deadline does not end the wait for an external signer | 2915 |
 | The leader | One that stuffs its blocks and commits slowly held a transfer for 4.9 s on slow machines, against 3.4 s under rotation. By reading, an overloaded censor could give one client a request every 2 s for a whole term | 2900 |
-| Laggards | In about one seed of eight, nearly all of 20 laggards stay behind for 15 s or more | [R881](bugs/R881-stale-proposals-behind-a-slow-first.md) |
 | The simulator | Most scripts still run with leaders that rotate, and about 160 also with one that stays. Of 91 more that were tried that way, 21 failed, mostly in waiting for a turn, and 23 did not end in 40 s | 2900 |

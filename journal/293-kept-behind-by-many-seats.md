@@ -11,7 +11,7 @@ Those runs were stopped there. With 20 Byzantine seats of 61 the transfer took 5
 - Weight hardly helped. A peer has one request waiting, so it gets one reply in each round of the queue. A round with 125 replies of 1.7 MB lasts 12.5 s. With only the first reason removed, the victim had 7 blocks.
 
 **Fix.** The heaviest weight is gone. A seat's first request for a block is served out of turn, unless the seat signed the server's high QC at or above that height. Such replies alternate, by bytes, with those in turn.
-While another seat waits, a seat gets out of turn at most the difference between the heaviest seat's share and its own, so the [bound](../docs/simulator.md#the-adversary) on crowding is unchanged. With equal stakes nothing is served out of turn, as no weight was raised before.
+While another seat waits, a seat gets out of turn at most the difference between the heaviest seat's share and its own, so the [bound](../docs/internals/simulator.md#the-adversary) on crowding is unchanged. With equal stakes nothing is served out of turn, as no weight was raised before.
 
 **Tests.** `kept_behind::a_validator_kept_short_of_blocks_does_not_stop_the_log_for_long_if_the_attackers_have_most_seats` takes 7.5 s, and the two scenarios with ten Byzantine seats 5.2 s. The server has three new unit tests, and two planted bugs.
 

@@ -7,7 +7,7 @@ It was found by attacking the fix of [S2](251-a-join-is-taken-while-another-is-m
 
 **Cause.** Gains were judged harmless one close at a time, and an old ceiling was taken to be safe because it had been before the harmless gain. The model had no harmless gains.
 
-**Fix.** Once a gain has been made without stake on which its ceiling may count, [every ceiling counts on that stake](../docs/ledger.md#what-a-ceiling-counts-on). So while it is missing, gains are made only if they are harmless,
+**Fix.** Once a gain has been made without stake on which its ceiling may count, [every ceiling counts on that stake](../docs/reference/ledger.md#what-a-ceiling-counts-on). So while it is missing, gains are made only if they are harmless,
 which keeps a minority one. Counting unused ceilings in the test of harmless gains would also do, but one generous ceiling would then make every gain wait.
 
 **Tests.** In `ledger/tests/rules/absences.rs`, `an_old_ceiling_waits_for_the_stake_without_which_a_harmless_join_was_made`, and a random search on the ledger, which found the bug too. The model `gains.rs` now has harmless gains, and this flaw.

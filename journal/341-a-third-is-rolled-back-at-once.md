@@ -1,7 +1,7 @@
 # 341. T9: a third of the stake that is rolled back at once stays silent (open)
 
 **How it shows.** Two of four honest validators are restored from snapshots, keys and all. Each meets its own later signature, and waits for the others to certify a later view. They cannot, and
-nothing commits until a [disaster recovery](../docs/disaster.md).
+nothing commits until a [disaster recovery](../docs/operate/disaster.md).
 So it is if one is restored while another is down, until that one returns: `so_does_a_bare_quorum_in_which_one_validator_was_rolled_back`.
 
 **Cause.** [139](139-c4-a-restored-machine.md) silences a validator that knows that it has forgotten what it signed.

@@ -14,5 +14,5 @@ Each was once argued from the code. The verdicts are from reading it again, and 
 | `founding.key` lies outside `keys/` | `genesis install` erases it. The runbook now says to keep it out of backups until then |
 | A governor's key can be a placeholder, and one changed node key can halt a bare quorum | [144](144-keys-of-small-order.md), [147](147-proofs-of-possession.md) and [146](146-a-seat-moves-with-its-answer.md) |
 | `disaster report` leaves root's files in `data/` | A command that root runs acts as the home's owner ([203](203-from-the-nodes-user-to-root.md)) |
-| `freeze --credits` lifts a freeze of debits | No bug. A freeze replaces the one in force, as the help and [the ledger's rules](../docs/ledger.md#freezes) say, and the command prints what it signs |
+| `freeze --credits` lifts a freeze of debits | No bug. A freeze replaces the one in force, as the help and [the ledger's rules](../docs/reference/ledger.md#freezes) say, and the command prints what it signs |
 | K29: a node gives up a sound state when the holders of its entries are away for ten seconds | No bug. Such a node is behind, and has no vote to lose. A blocking set that lacks the entries has an honest member that has reached the goal, and so has a later state to serve. The history is kept, and only pages that differ are fetched. It costs time alone |

@@ -8,7 +8,7 @@ endpoints stop a feed.
 
 **Cause.** The certified state said nothing of which entries or accounts were a client's, so completeness rested on the endpoints' word.
 
-**Fix.** The state commits to [two append-only lists](../docs/formats.md#lists) for each client: its feed, and its accounts. Every page comes with a proof that
+**Fix.** The state commits to [two append-only lists](../docs/reference/formats.md#lists) for each client: its feed, and its accounts. Every page comes with a proof that
 it is the first items from the position that was asked for, or that there are none. It is checked inside the attempt, so a liar is passed over like any
 other. The majorities, the merging of pages, and the reads that proved who owned each account are gone. An old proof that there is nothing new is still a true
 proof, so after an empty page the other endpoints are asked for one entry. A page now reports the epoch and position of its proof, and so does Java's `search`.

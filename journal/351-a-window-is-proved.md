@@ -7,7 +7,7 @@ signed just beyond the window, where it could not be voided, and submit it once 
 
 **Cause.** The window is in the state, but a client could not have it proved, since it has no fixed address.
 
-**Fix.** The header begins with the tables of clients, members and governors, so its first leaf [locates any window](../docs/formats.md#slots). `get_sequence` proves both
+**Fix.** The header begins with the tables of clients, members and governors, so its first leaf [locates any window](../docs/reference/formats.md#slots). `get_sequence` proves both
 leaves, and each SDK reads nothing else. The median, the bound on a lone hint and the receipts that backed a hint are gone. A true window of any age has a floor and
 a `next` no higher than the present ones, so it leads to no gap. It can be stale, so the newest of up to three is taken.
 

@@ -10,6 +10,6 @@ The fixed seeds must now reach a link that turns slow and blocks that are withhe
 
 These were not made stricter.
 
-- `bench/audit` still allows silences of 15 s, counts a call that expires beside refusals as told to retry, and does not judge a change that still waits. [The outside checker](../docs/promises.md) judges all three, with a limit of 10 s.
+- `bench/audit` still allows silences of 15 s, counts a call that expires beside refusals as told to retry, and does not judge a change that still waits. [The outside checker](../docs/reference/promises.md) judges all three, with a limit of 10 s.
 - The soak has not been run again, with seed 2 or any other.
 - The adversary's search withholds blocks, but draws none of the other faults that the seeds have gained. It holds all the stake that the bound allows, and owes progress, so a roll-back of an honest validator would be beyond that bound.

@@ -10,7 +10,7 @@
 A successor could inherit the date since which the cancelled stake was awaited. That would help only if it had asked before the roll call opened at whose close the cancellation first counts. It takes a bank days to ask,
 so the governors would need the same procedure, and the rule would make them think that they did not.
 
-**The procedure** is in [the runbook](../docs/runbooks.md#changes-wait-for-an-absent-newcomer): cancel the doubted joins first, and give those ceilings back once the successor has asked. It said to "set their ceilings anew", which could be read as setting the value in force, and that is refused.
+**The procedure** is in [the runbook](../docs/operate/governing.md#changes-wait-for-an-absent-newcomer): cancel the doubted joins first, and give those ceilings back once the successor has asked. It said to "set their ceilings anew", which could be read as setting the value in force, and that is refused.
 `governors_that_replace_a_newcomer_as_the_runbook_says_let_nobody_in_without_its_successor` follows it, with a roll call opening and closing around any of its steps.
 
 **The simulator** had never removed a member, since its seating checker did not know `Remove`. It now does, and `sim/tests/scenarios/removals.rs` removes a seated member, a leaver that alone holds the history, and a newcomer during a roll call.

@@ -20,7 +20,7 @@ The exception is gone, and there is no new rule of seating. A second recovery do
 The model `gains.rs` now has any number of recoveries, and shows the first of these and the old dates.
 
 **Tests.** In `ledger/tests/rules/disaster.rs`, `a_minority_that_returns_first_stays_under_a_third`, `a_return_waits_for_the_successors_of_lost_leavers` and `a_return_waits_for_those_that_another_recovery_unseated`.
-`a_recovered_committee_replaces_members_that_are_lost_for_good` follows [the runbook](../docs/disaster.md#a-member-that-is-lost-for-good). They show the seats, and not a fork. Both checkers follow the rule.
+`a_recovered_committee_replaces_members_that_are_lost_for_good` follows [the runbook](../docs/operate/disaster.md#a-member-that-is-lost-for-good). They show the seats, and not a fork. Both checkers follow the rule.
 
 `a_member_that_stays_lost_holds_up_no_join_and_no_return` demanded the bug. Its successor demands the same seats once that member is cancelled or has left, and none before.
 The simulator's `a_disaster_at_any_step_of_a_handover_loses_nothing` had one member return while three stayed lost, and its governors now cancel those first.

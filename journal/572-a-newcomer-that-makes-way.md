@@ -8,7 +8,7 @@ Unlike in [532](532-a-newcomer-in-place-of-another.md), no governor had said to 
 
 **Cause.** A request that was taken back, wholly or in part, was no longer awaited, and the successor's came too late for the ceiling to count on it.
 
-**Fix.** Stake that was awaited and is withdrawn [stays missing while any is](../docs/ledger.md#what-a-ceiling-counts-on), until a close at which every join and rise is answered, or until the governors cancel its member.
+**Fix.** Stake that was awaited and is withdrawn [stays missing while any is](../docs/reference/ledger.md#what-a-ceiling-counts-on), until a close at which every join and rise is answered, or until the governors cancel its member.
 That member could have held up the same gains by staying away, and cancelling it still frees them for good.
 
 | Other rule | What goes wrong |

@@ -7,7 +7,7 @@ This is the stuffing of [K20](199-a-crowd-on-eight-cores.md). The work now has a
 **Cause.** A link's credit came back as soon as its message was in the leader's queue, and that queue dropped what it could not hold. So a member could have requests read, decoded and checked as fast as its link carried them.
 They also counted as a backlog, which made every term long, the censors' too.
 
-**Fix.** Each sender has a token bucket at each recipient (`mempool/allowance.rs`, and [the protocol](../docs/protocol.md#admission-and-spreading)). Time refills it slowly, and the recipient's own blocks by four times their size.
+**Fix.** Each sender has a token bucket at each recipient (`mempool/allowance.rs`, and [the protocol](../docs/internals/protocol.md#admission-and-spreading)). Time refills it slowly, and the recipient's own blocks by four times their size.
 While a sender is overdrawn, its member's unchecked requests are dropped, and its link gets no credit back for them, so it is soon not read. An honest sender keeps within a smaller bucket of its own, so its votes are never held up.
 Every simulation on finite hardware now fails if an honest node's link is.
 

@@ -11,4 +11,4 @@
 **Cost.** An archive that lacks a waived checkpoint fails, as one that lacks waived entries does.
 
 **Unchanged.** A gap that leaves no trace of a lost file still passes in a node's folder, and shows in the positions. A sound node has one after every state sync, and for good if it relies on public archives.
-No procedure rests on that verdict: `backup` refuses such a folder, a backup's list shows what it has lost since, and [replacing a disk](../docs/runbooks.md#replace-a-disk) waits for `whole`.
+No procedure rests on that verdict: `backup` refuses such a folder, a backup's list shows what it has lost since, and [replacing a disk](../docs/operate/runbooks.md#replace-a-disk) waits for `whole`.

@@ -13,4 +13,4 @@ The nodes and the SDK did as they should.
 
 **Cost.** A host that gathers, but offers no load, asks for checkpoints ten times a second.
 
-The same rule stops a client after a disaster that took most of its endpoints. [The runbook](../docs/disaster.md) now says to drop those.
+The same rule stops a client after a disaster that took most of its endpoints. [The runbook](../docs/operate/disaster.md) now says to drop those.

@@ -1,6 +1,6 @@
 # 740. What the adversary had not drawn
 
-[Journal 504](504-what-the-audit-left.md) left five faults to the seeds alone. [The search](../docs/simulator.md#the-adversary) now draws them too: no seed peers, new node keys,
+[Journal 504](504-what-the-audit-left.md) left five faults to the seeds alone. [The search](../docs/internals/simulator.md#the-adversary) now draws them too: no seed peers, new node keys,
 whole-machine roll-backs, retired keys as evidence, and links that turn slow. It can also send `Lagging`, `Throttle` and reminders, and have a Byzantine member ask for more stake, without which nobody heeds `Lagging`.
 
 No bound has changed for a trial without these. Each of the 22 strategies that had been kept gave the same trace, line for line, before and after.

@@ -4,9 +4,9 @@
 
 **How it showed.** [The adversary](740-what-the-adversary-had-not-drawn.md) had two validators of seven go deaf, so that they went on sending pings and signed nothing. One honest validator
 lost power, and a second restarted with a new node key just after the first was back. No transfer was saved for over 19.1 s after that, which is the search's bound.
-The key plays no part: with a second power loss in its place the stall is 13.6 s to over 19.1 s, by its timing. [Promise P11](../docs/promises.md) allows 10 s.
+The key plays no part: with a second power loss in its place the stall is 13.6 s to over 19.1 s, by its timing. [Promise P11](../docs/reference/promises.md) allows 10 s.
 
-**Cause.** Both wait six seconds for the absent seats' reports. The first then times out, and so opens a new view just before the second's wait ends. The second [sits that view out](../docs/protocol.md#recovery),
+**Cause.** Both wait six seconds for the absent seats' reports. The first then times out, and so opens a new view just before the second's wait ends. The second [sits that view out](../docs/internals/protocol.md#recovery),
 and signs no timeout until a quorum of the others has, which needs the attackers. They are heard, so it gives up only two seconds after the view's longest turn, 5.5 s later. The attackers' own turns follow.
 
 **No fix was tried.** That wait keeps a machine that was rolled back from hiding a QC, so shortening it changes a rule of voting, and needs the models first.

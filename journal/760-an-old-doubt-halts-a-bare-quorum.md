@@ -18,7 +18,7 @@ Time still ends a wait only if strangers could be heard in it, which is what T41
 **What was rejected.** Letting time end those waits in doubt brings T41 back, which was worse. The conflict's own epoch cannot say when the doubt began, since a forger [chooses it](700-a-forger-that-contradicts-itself.md).
 Hearing strangers in doubt is not enough, since a forger ends their hearing each time that it contradicts itself: that is the model's `SecondConflictIsIgnored`.
 
-**What remains.** A validator that goes down before it has signed a close can still halt a bare quorum in the same way. It loses nothing, and goes on once it is given [a digest](../docs/runbooks.md#a-conflict).
+**What remains.** A validator that goes down before it has signed a close can still halt a bare quorum in the same way. It loses nothing, and goes on once it is given [a digest](../docs/operate/runbooks.md#a-conflict).
 The doubt could lapse sooner, once a quorum has named the validator's checkpoint afresh. [817](817-a-quorum-ends-a-doubt.md) has since built that. It still leaves one that meets the forger as it returns, like [T51](761-a-rival-halts-a-bare-quorum.md).
 
 **Tests.** In `rival_checkpoints/`, `an_old_conflict_does_not_halt_a_bare_quorum_after_a_member_is_replaced`, `an_old_conflict_does_not_halt_a_bare_quorum_after_a_node_key_is_replaced` and `a_conflict_shuts_reads_and_is_shown_to_the_operator_after_wariness_has_lapsed` fail without the fix.

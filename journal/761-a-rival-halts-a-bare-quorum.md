@@ -8,7 +8,7 @@ and the one peer that was left showed it the truth. It followed neither, and not
 **Cause.** Neither checkpoint is named by over a third of the committee that it knew.
 
 **What was tried.** No fix was built. Each side has a certificate and one old seat of the same stake, and a forger can supply a new committee of its own, so the validator has nothing to choose by. Choosing anyway was T33, which was worse.
-It keeps its ledger and its key, and goes on once it is given [a digest](../docs/runbooks.md#a-conflict).
+It keeps its ledger and its key, and goes on once it is given [a digest](../docs/operate/runbooks.md#a-conflict).
 
 **Why no rule can do both.** Swap the two sides: the peer that shows the truth is the forger, and the leaver is honest. The validator has the same disk and gets the same messages, since a forger with a quorum's retired keys
 can sign all that the true committee can. A rule that follows one side here follows a forgery there. Only word from outside tells them apart: more of the old seats, or a digest.

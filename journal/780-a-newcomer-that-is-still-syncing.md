@@ -4,7 +4,7 @@ It is what remained of [W30](710-an-honest-join-throttled-the-log.md).
 
 **How it showed.** In the simulator, nobody was Byzantine and clients sent 30,000 transfers a second. A newcomer missed one roll call, and was still fetching the state when the governors called the next.
 The log then took about 14,000 a second, and five seconds of that load made transfers wait for 6.9 s in place of 40 ms. The throttle could last for a minute there, and for a tenth of the epoch before a scheduled roll call.
-With 100,000 a second and 1.3 million accounts, transfers waited for up to 38 s, which is over the 30 s of [promise P11](../docs/promises.md).
+With 100,000 a second and 1.3 million accounts, transfers waited for up to 38 s, which is over the 30 s of [promise P11](../docs/reference/promises.md).
 
 **Cause.** A node without a state counted itself as at position 0, and so as far behind. But all that it needs of the log is the effects, and while it keeps up with those [the throttle](655-a-throttle-for-a-newcomer.md) ends its sync no sooner.
 

@@ -1,6 +1,6 @@
 # 781. BUG: W34, with links that keep breaking, one attacker keeps a transfer out of the log
 
-**Since [traced and fixed](845-catching-up-is-a-step.md).** No answer is wrong, but it breaks [promises P11 and P15](../docs/promises.md). It is what remains of [W31](711-links-that-keep-breaking.md).
+**Since [traced and fixed](845-catching-up-is-a-step.md).** No answer is wrong, but it breaks [promises P11 and P15](../docs/reference/promises.md). It is what remains of [W31](711-links-that-keep-breaking.md).
 
 **How it showed.** In [W27](628-challenges-reset-the-time-of-failures.md)'s attack, with links that broke every ten minutes, no transfer was placed in eight simulated hours.
 

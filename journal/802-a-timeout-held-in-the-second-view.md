@@ -2,7 +2,7 @@
 
 **How it showed.** [743](743-two-restarts-and-deaf-attackers.md) has two cases: over 19.1 s after two restarts in a row, and over 15.4 s after one restart in a roll call, which had not been traced.
 
-**Cause.** Both are the same *hold*. A validator that has started [keeps its timeout back](../docs/protocol.md#recovery) while a seat that is heard has not timed out, for up to two seconds more than the longest turn. The one restart went like this:
+**Cause.** Both are the same *hold*. A validator that has started [keeps its timeout back](../docs/internals/protocol.md#recovery) while a seat that is heard has not timed out, for up to two seconds more than the longest turn. The one restart went like this:
 
 | Seconds | What it waited for |
 |---|---|

@@ -10,6 +10,6 @@ That share is about 5 MiB/s for the smallest among equal seats, and less if Byza
 
 **No fix was tried.** More time for the throttle is as much more for a newcomer that lies, which is [S51](891-a-paused-newcomer-throttles-the-log.md). Longer epochs help, and so does asking for more stake.
 
-The other limits of S1 break no promise. A newcomer that misses an early roll call, or its first, keeps its request for the next scheduled one, and [P18](../docs/promises.md) sets no time.
+The other limits of S1 break no promise. A newcomer that misses an early roll call, or its first, keeps its request for the next scheduled one, and [P18](../docs/reference/promises.md) sets no time.
 
 **Test.** `blinded_newcomers::a_small_newcomer_answers_a_scheduled_roll_call_however_short_the_epochs`, which is expected to fail. It has one epoch of 15 s.

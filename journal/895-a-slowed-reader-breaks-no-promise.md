@@ -1,6 +1,6 @@
 # 895. What remains of V43 and V62 breaks no promise
 
-[600](600-a-reader-tries-another-endpoint.md) and [722](722-a-late-page-earned-time-to-stall.md) admit that a lying endpoint can still slow a reader. This is by reading `client/src/paging.rs`, against [the promises](../docs/promises.md).
+[600](600-a-reader-tries-another-endpoint.md) and [722](722-a-late-page-earned-time-to-stall.md) admit that a lying endpoint can still slow a reader. This is by reading `client/src/paging.rs`, against [the promises](../docs/reference/promises.md).
 
 | What remains | Why no promise is broken |
 |---|---|

@@ -9,7 +9,7 @@
 | Seconds | Spent on |
 |---|---|
 | 2.0 | From the last commit until the node had opened its store |
-| 6.4 | [The wait](../docs/protocol.md#recovery) for the absent seats' reports |
+| 6.4 | [The wait](../docs/internals/protocol.md#recovery) for the absent seats' reports |
 | 1.5 | The second view that it sits out. The others wait for its whole timeout, which is longer where processors are short |
 | 1.5 | One more view, which timed out too |
 

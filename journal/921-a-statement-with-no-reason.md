@@ -1,7 +1,7 @@
 # 921. O35: a statement that ran out of time gave no reason
 
 **How it showed.** In the outside check's `sdks`, with seed 4042, `epochal statement --json` ran out of time while every node restarted. It exited 1, but printed `"reason":null` where
-[the documents](../docs/json-output.md) promise `timed_out`. No answer was wrong.
+[the documents](../docs/reference/json-output.md) promise `timed_out`. No answer was wrong.
 
 **Cause.** The SDK wraps a failed call of a proved statement in an error of its own, which the command did not look into.
 

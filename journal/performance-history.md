@@ -1,9 +1,9 @@
 # Performance: earlier results
 
 Every run that the performance page once listed, as it listed them. "Now", "final" and "latest" mean as of the commit that is named.
-[The page itself](../docs/performance.md) gives the figures of the present code.
+[The page itself](../docs/reference/performance.md) gives the figures of the present code.
 
-Every figure is from [the lab](../docs/lab.md): open-loop load from 2,000 clients, one signature for each transfer, fsync and the
+Every figure is from [the lab](../docs/internals/lab.md): open-loop load from 2,000 clients, one signature for each transfer, fsync and the
 state root on, and a latency that ends when the client holds a verified receipt. The checker passed every run unless it
 says otherwise. **Bold** marks a missed target. Each figure names its commit. The latest code, except in the last two sections, is 2dbfa29. Since 756ea0e, which differs from f72196d by one log line, only reads and the SDK have changed.
 Older figures are kept where they compare two things, or were not measured again.
@@ -48,7 +48,7 @@ The handover's own pause was 193 ms, and 25 to 60 earlier. In the quietest minut
 
 A copy [gives way to votes](033-distance-and-copies.md). It took 42 to 53 s for 28 of the newcomers, and 69 to 81 s for the other two. Earlier it took up to 120 s,
 and those who missed the close waited for the next. In the crash, the 21 newcomers that survived were seated, and the leaves
-[waited for the next roll call](../docs/ledger.md#seating).
+[waited for the next roll call](../docs/reference/ledger.md#seating).
 
 **The highest rate** with a p99 under 1 s lies between 55,000 a second (450 ms, at c26bb01) and 80,000 (1,330 and 1,609 ms). Offered
 100,000, the network settled 85,000 to 100,000, with a median wait under a second. Fair queues then put nearly all of the shortfall on the
@@ -372,7 +372,7 @@ Later commits than those named on this page changed how a leader ends its term a
 
 ### How it was measured
 
-Every figure is from [the lab](../docs/lab.md). Load is open loop, each transfer has its own signature, and fsync and the state root are
+Every figure is from [the lab](../docs/internals/lab.md). Load is open loop, each transfer has its own signature, and fsync and the state root are
 on. Latency runs from when a transfer was due until its client holds a verified receipt. The checker passed every run that is given.
 
 ```
@@ -385,7 +385,7 @@ to another site.
 
 ### What the fixes cost
 
-Every other figure on this page is from before the fixes of [journals 117 and later](README.md#bugs-and-their-fixes). These are three alternating runs on an idle 32-core EPYC,
+Every other figure on this page is from before the fixes of [journals 117 and later](BUGS.md). These are three alternating runs on an idle 32-core EPYC,
 with [the command for one machine](#throughput-on-one-machine-1). It is not known which fixes added the latency, or the messages.
 
 | Validators, and rate offered | 2c17eeb | a5f8e55 |
@@ -532,7 +532,7 @@ Otherwise [the comparison](../bench/cometbft/README.md) is generous to CometBFT,
 
 ### A large state
 
-[The sizing guide](../docs/sizing.md) has the conditions, every run, and what was missed.
+[The sizing guide](../docs/operate/sizing.md) has the conditions, every run, and what was missed.
 
 | | ce2520c | Now | Target |
 |---|---|---|---|
@@ -606,7 +606,7 @@ Statements, feeds and receipts miss their targets, because [each line is a whole
 
 The index took **119 MiB** for 58 MiB of log and state, against a target of one and a half times. It took 427 before. Of that, 77 MiB are a journal that does not grow with the log.
 
-A newcomer copies the state at up to 200 MiB/s by default. With [both limits](../docs/state.md) lifted, it copied 978 MiB over loopback in 3.6, 1.5 and 1.5 s.
+A newcomer copies the state at up to 200 MiB/s by default. With [both limits](../docs/internals/state.md) lifted, it copied 978 MiB over loopback in 3.6, 1.5 and 1.5 s.
 
 ### Python and Java
 
@@ -644,7 +644,7 @@ The following have only rough figures, from the simulator or from a few runs, mo
 | [Slow disks](1131-slow-disks.md) | Seven validators kept 2,000 a second. Transfers waited 0.6 to 1.2 s with syncs of 200 ms, and 3 to 7 s with syncs of a second. A handover raised those to 2.7 and 10 s |
 | [Idleness](1271-an-idle-network.md) | A validator among 150 took 0.8% of a core, against a target of 1% |
 | [Bundles](1320-what-holds-real-machines-back.md#bundles) | With 256 transfers to a signature, four validators that shared eight cores settled **554,000 to 1,158,000** a second, against 1,500,000 |
-| [A large state](1221-a-large-state-and-its-start.md) | One ledger of 40 GB executed 51,000 to 58,000 uniform transfers a second. A start with 400 GB is projected at **60 to 110 s**, against 30. [The sizing guide](../docs/sizing.md) has more |
+| [A large state](1221-a-large-state-and-its-start.md) | One ledger of 40 GB executed 51,000 to 58,000 uniform transfers a second. A start with 400 GB is projected at **60 to 110 s**, against 30. [The sizing guide](../docs/operate/sizing.md) has more |
 | [The Rust SDK](1243-where-the-sdks-time-goes.md) | With the load generator it took **47 µs** of processor time for a transfer, and **38** at 300,000 a second, against 15 |
 
 ## The main job at c5331648

@@ -1,11 +1,11 @@
 # The promises: earlier results
 
-What [the page of promises](../docs/promises.md) said of the first release, 1b93e7e4, and of the commits before it. Its validators had no cosigners, and waited six seconds after a start.
+What [the page of promises](../docs/reference/promises.md) said of the first release, 1b93e7e4, and of the commits before it. Its validators had no cosigners, and waited six seconds after a start.
 [1090](1090-checking-the-cosigner-from-outside.md) has the runs since.
 
 ## Each promise, and the bugs that were found against it
 
-**Not kept** names the bugs that were open at 1b93e7e4. The others had been fixed. [The index](README.md#bugs-and-their-fixes) has an entry for each.
+**Not kept** names the bugs that were open at 1b93e7e4. The others had been fixed. [The index](BUGS.md) has an entry for each.
 
 | # | From outside, at a5f8e55f unless another is named | Bugs against it |
 |---|---|---|
@@ -26,7 +26,7 @@ What [the page of promises](../docs/promises.md) said of the first release, 1b93
 | P15 | held with twins, but O31 had two liars. `bench/liars/run` passed at fd2fe73b and 7e8ced3b, `crowd` included, which had failed at 6b0dc4f with 18.0 s against its limit of 5 | **Not kept: T50, T51, T70, Y12, S51, W21, K20, O31.** Earlier: C1, C8, C7, U1, W2, C6, W3, W20, S22, W24, W25, W27, W34, W50, K52 |
 | P16 | held, with 64 MB of state. No script keeps a newcomer behind on purpose | Earlier: D4, M12, D10, L4, S1, W30, W33, S51 |
 | P17 | held. With 150 validators it held at b1cf577b | Earlier: M11, C2, C5, Y13 |
-| P18 | held, also for removals and for joins that were withdrawn or cancelled | S50 is now [a limit](../docs/disaster.md#limits). Earlier: J1, B6, B16, S2, S6, S1, S53, S52 |
+| P18 | held, also for removals and for joins that were withdrawn or cancelled | S50 is now [a limit](../docs/operate/disaster.md#limits). Earlier: J1, B6, B16, S2, S6, S1, S53, S52 |
 | P19 | held for a validator, and for an observer and the command after a trusting period. Inside that period those two stop, and gave no false answer | **Not kept: T1, T50, T51, T70, S54, V74.** Earlier: A8, J2, C3, J6, B7, I7, G5, G13, V20, Z12, Z20, T40, T41, T60, T61, T62, T72 |
 | P20 | not checked. `many` runs 150 validators at a far lower rate |  |
 | P21 | held | **Not kept: N1.** Earlier: A3, A4, A5, B9 |
@@ -100,7 +100,7 @@ All ran on release builds, on 32 cores. At 931afe38 the scripts ran seven at a t
 | 46feaf29, c21a6669 | `overload` at both, side by side, to see whether O8 came with a change. Seed 3032, at a load of 139 to 177 | 46feaf29 **failed**, on O11, and its longest wait was 26.5 s. c21a6669 passed, with 10.4 s, which does not undo its failure above |
 | 46feaf29 | 37 scripts, all but `many` and the later `removed-join`, once, four at a time: 4.6 million calls, 2.7 million entries and 696 handovers. Seed 3031, at a load of 87 to 205 | 36 passed. `bare-outage` **failed**, on O3, with a stall of 11.7 s. None found a wrong answer, a lost entry or a fork |
 | 46feaf29 | `outsider flood`, with `-supply` now 420,000 by default, at a load of 118 to 145 | All five cases held, with a worst p99 of 949 ms against a limit of 1,000. The validators got under three cores |
-| 46feaf29 | `bench/audit` with its [stricter limits](../docs/assurance.md), with and without `--settlement`. Seeds 3031 and 3032, at a load of 139 to 187 | All four passed. The longest silence was 1.8 s, and the longest wait 5.7 s. Each run of 3032 had one change of stake to judge, and those of 3031 none |
+| 46feaf29 | `bench/audit` with its [stricter limits](../docs/internals/assurance.md), with and without `--settlement`. Seeds 3031 and 3032, at a load of 139 to 187 | All four passed. The longest silence was 1.8 s, and the longest wait 5.7 s. Each run of 3032 had one change of stake to judge, and those of 3031 none |
 | e6ddae12 | The same, with seeds 1 and 2, at a load of 94 to 166 | All four passed, with eight changes of committee. The longest silence was 8.6 s. The longest wait was 34.7 s, which was under 30 without the rounds of faults |
 | afaba576 | `sdks` again, after the fix of V51, at a load of 17 to 41 | Passed. The other scripts were not run again: this commit changes how clients take their locks |
 | afaba576 | `bench/audit`, with and without `--settlement` | All four passed |
@@ -125,7 +125,7 @@ All ran on release builds, on 32 cores. At 931afe38 the scripts ran seven at a t
 What failed at a5f8e55f:
 
 - **O10:** in `overload`, at a load of 80 to 132, the log stalled for 12.0 s. Two validators of a bare quorum restarted 3.4 s apart. The second one's wait ended 6.5 s after its start, and the next commit took 2.1 s more.
-- **O35:** in `sdks`, a `statement` ran out of time while all nodes restarted. Its message said so, but its `reason` was null, and not [`timed_out`](../docs/json-output.md#an-error).
+- **O35:** in `sdks`, a `statement` ran out of time while all nodes restarted. Its message said so, but its `reason` was null, and not [`timed_out`](../docs/reference/json-output.md#an-error).
   Pausing a localnet under running statements showed it again, at b1cf577b and also at fd2fe73b. It was fixed after these runs.
 
 What failed at 46feaf29 and c21a6669:
@@ -158,7 +158,7 @@ What failed at 931afe38:
 - **V51:** in `sdks`, at a load of 29 to 52, seven payments in Python and one in Java ended with the system's error `EDEADLK`, and seven more in Java as *unknown* for that reason.
   [The kernel saw a deadlock that was none](561-a-deadlock-that-was-none.md). afaba576 has the fix.
 - **O7:** in the same run, a `transfer` with no idempotency key lost 16 sequences in a row to its client's other programs. It truly said that nothing was done, but its `reason` was null,
-  and not [`sequence_taken`](../docs/json-output.md#an-error). That was one of about 600 payments by the command. It did not show in the run of afaba576, and [has since been fixed](417-a-lost-race-without-a-reason.md).
+  and not [`sequence_taken`](../docs/reference/json-output.md#an-error). That was one of about 600 payments by the command. It did not show in the run of afaba576, and [has since been fixed](417-a-lost-race-without-a-reason.md).
 - In the floods `one-key` and `many-keys`, 157,000 transfers settled a second, and the attacker ran out of requests, so the checker calls both unsound. No limit was broken: the victim's p99
   was 173 and 254 ms, with none unresolved. They were then run with three times the default `-supply`, and the same limits.
 

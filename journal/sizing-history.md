@@ -1,6 +1,6 @@
 # Sizing: earlier results
 
-Every run that the sizing guide once listed in these sections, as it listed them. [The guide](../docs/sizing.md) now gives only the latest. All but the last two sections are from up to commit 756ea0e.
+Every run that the sizing guide once listed in these sections, as it listed them. [The guide](../docs/operate/sizing.md) now gives only the latest. All but the last two sections are from up to commit 756ea0e.
 Unless a figure says otherwise, it ran alone on a 32-core AMD EPYC with one virtual disk.
 
 ## Measured: one ledger in 1 GB
@@ -118,7 +118,7 @@ again 4 s later with nothing in the page cache. Times are from that start, in on
 | All on one machine and one disk | ce2520c, an earlier run | a gap of 11 s | | |
 | | Now | 3.0 s | 2.8 s | **about 70 s** |
 
-The target is 3 s. The first receipts can be for transfers that had committed before the kill. A start [reads almost no page](../docs/state.md#starting),
+The target is 3 s. The first receipts can be for transfers that had committed before the kill. A start [reads almost no page](../docs/internals/state.md#starting),
 so the caches fill while clients are served. **Four validators on one disk then settled only 10,000 to 23,000 a second for at least 8 s**, and the longest
 latency was 67 s. A longer or faster run leaves hardly more to redo, since a flush cycle also ends after 30 million changed records.
 
@@ -180,7 +180,7 @@ Their 32-core Xeon was overloaded by other work, so they say nothing of latency:
 absolute rates, the distance, and the disk: nothing here shows how fast a real one rewrites chunks.
 
 A simulated year, in `archives.rs` beside it, replaces one of five seats on each of 365 days. A day is 2 s and a volume is 32 entries, and
-backfill is held to about ten times the log's growth. With three [public archives](../docs/history.md) every leaver was released within two epochs.
+backfill is held to about ten times the log's growth. With three [public archives](../docs/operate/history.md) every leaver was released within two epochs.
 With none, that fails within 80 days.
 
 ## Measured: a start with a year of manifests

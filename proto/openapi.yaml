@@ -5,7 +5,7 @@ info:
   summary: The JSON form of the client API, which every node serves.
   description: |
     **A node may be Byzantine.** The plain fields of a response are unverified. Only the Base64 fields can be verified, as
-    `docs/formats.md` describes, and a payment is saved only when its receipt has been. A client that is generated from this file
+    `docs/reference/formats.md` describes, and a payment is saved only when its receipt has been. A client that is generated from this file
     verifies nothing, so use an SDK to move money.
 
     No status but 200 proves anything about a request: it may yet settle by way of another node. Send the same bytes again, and
@@ -16,7 +16,7 @@ info:
     name: Apache-2.0
     identifier: Apache-2.0
 externalDocs:
-  url: ../docs/api.md
+  url: ../docs/reference/api.md
 servers:
   - url: http://127.0.0.1:7200
     description: The first validator of `epochal localnet`, which needs no token.
@@ -611,7 +611,7 @@ components:
           description: A `Receipt`.
         outcome:
           type: string
-          description: "`done`, `insufficient_funds` or another of the outcomes in `docs/api.md`."
+          description: "`done`, `insufficient_funds` or another of the outcomes in `docs/reference/api.md`."
     BalanceResponse:
       type: object
       required: [epoch, position, proof, exists, balance, currency, owner, tag, debits_frozen, credits_frozen, freeze_proof, freeze_leaves]

@@ -71,8 +71,12 @@ def call_off(network: Network, bank: Bank) -> Iterator[str]:
 
 def repeat_orders(bank: Bank) -> Iterator[str]:
     def repeat(first: Call) -> list[str]:
-        calls = bank.call(f"/v1/orders/{first.key}"), bank.call(first.path, first.sent, first.key)
-        changed = (call for call in calls if (call.status, call.got) != (first.status, first.got))
+        found, again = bank.call(f"/v1/orders/{first.key}"), bank.call(first.path, first.sent, first.key)
+        outcome = first.status, json.loads(first.got)
+        # The look-up of a key that was called off need not show an order.
+        is_gone = found.status == 410 and outcome[1]["status"] == "called_off"
+        told = [again] if is_gone else [found, again]
+        changed = (call for call in told if (call.status, json.loads(call.got)) != outcome)
         return [f"an outcome changed from {first} to {call}" for call in changed]
 
     outcomes = {call.key: call for call in bank.calls if call.key and call.status in (200, 402)}
@@ -98,7 +102,7 @@ def repeat_messages(bank: Bank) -> Iterator[str]:
         return [f"a status changed from {first} to {call}"] * has_changed
 
     answered = (call for call in bank.calls if call.status == 200 and ">PDNG<" not in call.got)
-    sent = {call.sent: call for call in answered if call.sent and not call.key}
+    sent = {call.sent: call for call in answered if call.sent and call.path.startswith("/v1/iso20022")}
     with ThreadPoolExecutor(16) as pool:
         for problems in pool.map(repeat, sent.values()):
             yield from problems

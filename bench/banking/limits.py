@@ -22,10 +22,10 @@ def moment(text: str) -> datetime.datetime:
 
 
 def admit(network: Network) -> int:
-    """Admits a bank that can be paid and runs no gateway, and gives its account."""
+    """Admits a bank that can be paid and runs no node or gateway, and gives its account."""
     operator = f"--as {SILENT} --key operator-{SILENT}.key {PATIENT}"
-    network.run(f"apply {network.home_options(SILENT)}")
-    network.run(f"governor admit bank-{SILENT}.json {GOVERNOR}")
+    operator_key = network.key(f"operator-{SILENT}")
+    network.run(f"governor admit --no-node --name Silent --operator-key {operator_key} {GOVERNOR}")
     client = network.run(f"member register-client {network.key('silent')} {operator}")[0]["outcome"][
         "created"
     ]
@@ -108,8 +108,7 @@ def check_other_payees(bank: Bank) -> Iterator[str]:
 
 def check_value_dates(network: Network, bank: Bank) -> Iterator[str]:
     """The day has one cut-off. What comes before it has its date, and what comes after has the next."""
-    cutoff = datetime.datetime.fromtimestamp(network.cutoff, datetime.UTC)
-    first = (cutoff - datetime.timedelta(seconds=1)).date()
+    cutoff, first = network.clocks.cutoff, network.clocks.date
     xml = bank.call(f"/v1/iso20022/accounts/{accounts_of(bank.number)[0]}/camt.053").got
     dates = Counter[str]()
     for entry in iso.find_all(xml, "Ntry"):

@@ -15,6 +15,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
+from banking.clocks import Clocks
+
 BANKS = range(3)
 # A bank's first account is its settlement account. Its last is so small that payments from it are refused.
 OPENING = [500_000_000, 100_000_000, 20_000]
@@ -32,7 +34,7 @@ decryption_keys = ["details-{bank}.key"]
 name = "core"
 token_file = "core-{bank}.token"
 clients = [{bank}]
-webhook = {{ url = "https://localhost:{hooks}/{bank}", secret_file = "hook.secret" }}
+webhook = {{ url = "https://localhost:{hooks}/{bank}", secret_file = "hook.secret", day_ends = true }}
 """
 T = TypeVar("T")
 
@@ -91,14 +93,15 @@ class Process:
 class Network:
     """All of it lives in the present folder, on a hundred ports from `port` on."""
 
-    def __init__(self, epochal: Path, port: int, cutoff: int, gateways: list[int]) -> None:
-        self.cutoff, self.joiner_has_client = cutoff, threading.Event()
+    def __init__(self, epochal: Path, port: int, clocks: Clocks, gateways: list[int]) -> None:
+        self.clocks, self.joiner_has_client = clocks, threading.Event()
         self.epochal, self.port, self.hooks_port = epochal, port, port + 61
         self.processes: dict[str, Process] = {}
         self.gateway_ports = [[port + 70 + 10 * bank + n for n in range(gateways[bank])] for bank in BANKS]
         self.databases = {bank: self.database(f"bank{bank}") for bank in BANKS if gateways[bank] > 1}
         self.tokens = [secrets.token_hex(32) for _ in BANKS]
         self.hook_secret = secrets.token_bytes(32)
+        self.more_rules = ""
 
     def database(self, name: str) -> str:
         return f"postgres://bank@localhost:{self.port + 60}/{name}?sslmode=require"
@@ -136,7 +139,7 @@ class Network:
         files = " ".join(f"bank-{bank}.json" for bank in founders)
         opening = " ".join(f"--accounts {bank}:EUR:{cents}minor:1" for bank in founders for cents in OPENING)
         rules = f"--name Day --governor {self.key('governor')} --currency EUR:2 {opening}"
-        rules += f" --cutoff {self.cutoff % 86_400}s"
+        rules += f" --cutoff {self.clocks.cutoff:%T} --time-zone {self.clocks.rule}{self.more_rules}"
         digest = self.run(f"genesis assemble {files} {rules}")[0]["digest"]
         for bank in founders:
             self.run(f"genesis install genesis.json {files} --home node-{bank} --digest {digest}")
@@ -151,6 +154,18 @@ class Network:
         self.start_database()
         for bank in BANKS:
             self.open_bank(bank, digest, self.databases.get(bank, f"store-{bank}"))
+        self.start_followers()
+
+    def start_followers(self) -> None:
+        """The operator has two, which borrow the first bank's credential and endpoints."""
+        psql(self.database("postgres"), "CREATE DATABASE scheme ENCODING UTF8 TEMPLATE template0")
+        Path("follower.toml").write_text(f'database = "{self.database("scheme")}"\n')
+        lines = Path("gateway-0a/epochal.toml").read_text().splitlines(keepends=True)
+        for name in ("follower-a", "follower-b"):
+            Path(name).mkdir()
+            profile = Path(name, "epochal.toml")
+            profile.write_text("".join(line for line in lines if not line.startswith(("client", "key"))))
+            self.serve(name, f"follower --config follower.toml --profile {profile}")
 
     def start_database(self) -> None:
         initdb = Path(shutil.which("initdb") or max(Path("/usr/lib/postgresql").glob("*/bin/initdb")))

@@ -129,8 +129,7 @@ def check_schemas(banks: list[Bank], schemas: Path) -> Iterator[str]:
         print(f"checked {len(names)} of {version}")
 
 
-def check(network: Network, banks: list[Bank], books: Books) -> Iterator[str]:
-    feeds = [network.run(f"feed --client {bank.number}") for bank in banks]
+def check_feeds(network: Network, banks: list[Bank], books: Books, feeds: list[list[Any]]) -> Iterator[str]:
     ledger = {line["id"]: movement(line) for feed in feeds for line in feed}
     yield from differences("the ledger", ledger.values(), books.movements)
     for bank, feed in zip(banks, feeds, strict=True):
@@ -139,4 +138,9 @@ def check(network: Network, banks: list[Bank], books: Books) -> Iterator[str]:
         yield from check_messages(bank, ledger, books)
         for account in accounts_of(bank.number):
             yield from check_account(network, bank, account, books)
+
+
+def check(network: Network, banks: list[Bank], books: Books) -> Iterator[str]:
+    feeds = [network.run(f"feed --client {bank.number}") for bank in banks]
+    yield from check_feeds(network, banks, books, feeds)
     network.run("audit genesis.json")

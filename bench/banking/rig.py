@@ -1,6 +1,7 @@
 """What the benchmarks of the gateway share: a localnet, stores and receivers at a distance, and meters."""
 
 import argparse
+import itertools
 import json
 import os
 import resource
@@ -35,7 +36,9 @@ def parser(description: str | None) -> argparse.ArgumentParser:
     common.add_argument("--store", choices=["folder", "postgres"], default="folder")
     common.add_argument("--key-file", action="store_true", help="in place of permanent tags")
     common.add_argument("--round-trip-ms", type=float, default=2, help="to PostgreSQL, and to a receiver")
-    common.add_argument("--cores", default="0-3", help="the gateways' cores; run this script on others")
+    common.add_argument(
+        "--cores", default="0-3", help="the gateways' cores, or each one's, like 0-1:2-3; run this on others"
+    )
     common.add_argument("--port", type=int, default=free_port(), help="the first of 60 ports")
     common.add_argument("--folder", type=folder, default="/var/tmp", help="where all the data goes")
     common.add_argument(
@@ -70,12 +73,18 @@ class Gateway:
             urllib.request.Request(self.url + path, None, {"Authorization": f"Bearer {TOKEN}"})
         )
 
+    def is_healthy(self) -> bool:
+        try:
+            self.get("/health").close()
+        except OSError:
+            return False
+        return True
+
     def await_health(self) -> None:
         for _ in range(600):
-            try:
-                return self.get("/health").close()  # type: ignore[no-any-return]
-            except OSError:
-                time.sleep(0.1)
+            if self.is_healthy():
+                return
+            time.sleep(0.1)
         raise TimeoutError("the gateway is not healthy")
 
     def settling_ms(self) -> float:
@@ -94,15 +103,17 @@ class Rig:
         self.options, self.running = options, running
         self.epochal = str(options.epochal or options.build / "epochal")
         self.stores: dict[int, str] = {}
+        self.cores = itertools.cycle(options.cores.split(":"))
         self.ports = iter(range(options.port + 40, options.port + 60))
         line = f"localnet --no-gateway --epoch-length 1h --listen 127.0.0.1:{options.port} --json"
         self.localnet = self.start([self.epochal, *line.split()], lines=2)[0]
         Path("token").write_text(TOKEN)
 
     def run(self, line: str) -> str:
-        return subprocess.run(
-            [self.epochal, *line.split()], capture_output=True, text=True, check=True
-        ).stdout
+        ended = subprocess.run([self.epochal, *line.split()], capture_output=True, text=True, check=False)
+        if ended.returncode:
+            raise RuntimeError(f"`epochal {line}` failed: {' '.join(ended.stderr.split())}")
+        return ended.stdout
 
     def start(self, command: list[str], lines: int, **how: Any) -> tuple[int, Any]:
         """Once a command has printed so many lines of JSON, gives its process id and the last one."""
@@ -152,7 +163,7 @@ class Rig:
             f'[[callers]]\nname = "load"\ntoken_file = "token"\nclients = [{bank}]\n{caller}\n'
         )
         line = f"gateway --config {bank}.toml --profile {profile} --json"
-        pid, said = self.start(["taskset", "-c", self.options.cores, self.epochal, *line.split()], lines=1)
+        pid, said = self.start(["taskset", "-c", next(self.cores), self.epochal, *line.split()], lines=1)
         return Gateway(pid, said["url"], said["admin_url"])
 
     def validator_costs(self) -> tuple[float, int]:

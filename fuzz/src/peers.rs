@@ -108,6 +108,7 @@ fn execute(executor: &mut Executor, now: Time, input: ExecutorInput) -> Vec<Even
             match output {
                 ExecutorOutput::Report(report) => reports.push(Event::Report(report)),
                 ExecutorOutput::Fetch(fetch) => inputs.push(ExecutorInput::Fetched(fetch.run())),
+                ExecutorOutput::Hash(job) => inputs.push(ExecutorInput::Hashed(job.run())),
             }
         }
     }

@@ -2,7 +2,7 @@
 
 **Found** by a tester, as a lead.
 
-**Cause.** `docs/history.md` said to drop the old archive only after the archived position had moved, but that position waits for every named archive.
+**Cause.** `docs/operate/history.md` said to drop the old archive only after the archived position had moved, but that position waits for every named archive.
 
 **Fix.** The page now says to drop a dead archive at once. The code is unchanged.
 

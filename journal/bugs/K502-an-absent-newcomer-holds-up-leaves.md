@@ -18,7 +18,7 @@ The Byzantine member then has a third, and halts the network for good by falling
 | Attempt | Result |
 |---|---|
 | A leave does not wait for newcomers | It goes with four seats too, which is the halt above. Four tests fail |
-| A leave goes if no minority could reach a third by it, as [harmless gains](../../docs/ledger.md#seating) do | With equal stakes it goes among 5, 6, 149 and 150 seats, and still waits among 4, 7 and 148. `absences_take_the_byzantine_share_no_higher_than_it_was_or_than_was_asked_for` fails |
+| A leave goes if no minority could reach a third by it, as [harmless gains](../../docs/reference/ledger.md#seating) do | With equal stakes it goes among 5, 6, 149 and 150 seats, and still waits among 4, 7 and 148. `absences_take_the_byzantine_share_no_higher_than_it_was_or_than_was_asked_for` fails |
 
 The second frees the five seats of the marked test, and cannot fork or halt the log by itself. But attackers who keep newcomers out could then raise their share to just under a third, and so use up the margin that the governors keep for crashes.
 That is what spare stake already offers, by the governors' choice. It would also leave one size of committee in three waiting, so we did not keep it.

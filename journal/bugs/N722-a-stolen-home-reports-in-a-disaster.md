@@ -7,7 +7,7 @@ The plan seats his key, and the other operators' approvals are enough to adopt i
 
 **Fix.** A report carries the endorsement that its cosigner gives each new key. From protocol version 4 it makes a witness and takes a seat only if that is by the cosigner which the ledger knows, or by the operator, with `disaster vouch`.
 The first form covered only the key, so a thief could move it to a report of his own ([Q901](Q901-a-thief-reuses-an-endorsement.md)). The endorsed key now signs the whole report.
-A second reader found one gap by reading: a home whose own checkpoint is below version 4 stores that key unmasked, so a copy made after it has reported could sign another report.
+A second reader found one gap by reading: a home whose own checkpoint was below version 4 stored that key unmasked. That was [M1105](M1105-a-copy-held-the-key-of-a-report.md).
 Any other report still gives its certificates and blocks, which prove themselves. So a thief can neither take a seat, nor pass for a witness, nor hold a plan up.
 
 | Other rule | Why not |

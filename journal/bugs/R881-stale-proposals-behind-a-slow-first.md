@@ -13,4 +13,4 @@
 **Two other scenarios failed in that run.**
 
 - `a_burst_beyond_capacity_is_cleared_and_latency_returns_to_normal` offered 60,000 a second and required that under four fifths settle. With batched admission 52,000 did. It now offers 90,000, and keeps its limits.
-- `twenty_of_23_validators_that_restart_together_all_catch_up` has a slow mode, in which all but one or two laggards stay behind for 15 s or more. About one seed in eight has it, before and after these changes. **The test's own seed now passes with little to spare, and the slow mode is neither traced nor marked.**
+- `twenty_of_23_validators_that_restart_together_all_catch_up` has a slow mode, in which all but one or two laggards stay behind for 15 s or more. About one seed in eight has it, before and after these changes. [Journal 3042](../3042-who-is-at-the-front.md) traces and mends it.

@@ -6,7 +6,7 @@
 
 **Cause.** Each new key races twice for a sequence, once for its question and once for its order. A question gave up after 17 tries.
 
-**Fix.** It goes on until the call's timeout has passed too. The same two runs then left 11 of 480 unknown, so this is only a part.
-An order still gives up after 17 races, as it always has, and its error says to call again with the same key.
+**Fix.** It goes on until the call's timeout has passed too. The same two runs then left 11 of 480 unknown, since an order also gave up after 17 races.
+Each of six hosts wins about one race in six, so up to one order in 20 loses 17 in a row. Orders and imports now go on in the same way, and so does the command under an idempotency key.
 
-**Test.** `test_a_question_about_a_keys_half_outlasts_many_lost_races`.
+**Tests.** `test_a_question_about_a_keys_half_outlasts_many_lost_races`, and `a_key_goes_on_racing_until_its_timeout`.

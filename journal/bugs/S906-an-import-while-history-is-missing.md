@@ -6,6 +6,6 @@
 
 **Cause.** It took `HISTORY_MISSING` for final.
 
-**Fix.** It stops, unless the ledger proves that some history is waived. A missing receipt does not show its position, so on a network with a waiver it still cannot tell another gap from that one. It counts those sequences as `unread`, and S702 keeps that case.
+**Fix.** It stops, unless the ledger proves that some history is waived. A missing receipt does not show its position, so on a network with a waiver it still could not tell another gap from that one. That was [M1106](M1106-any-waiver-excused-any-gap.md).
 
 **Test.** `test_an_import_passes_over_missing_history_only_after_a_waiver`, in `sdk/faults`.

@@ -1,4 +1,4 @@
-"""The three clients behind one interface. Each call is a process of its own."""
+"""The four clients behind one interface. Each call is a process of its own."""
 
 import abc
 import contextlib
@@ -26,6 +26,7 @@ SDKS = {
         f"{JAVA}/classes",
         "epochal.FaultDriver",
     ],
+    "node": ["node", str(HERE / "target/sdk/node/build/tests/fault-driver.js")],
 }
 TIMEOUT = 30
 
@@ -90,6 +91,7 @@ _OF_EXCEPTION: dict[str, Verdict] = {
     "OutcomeUnknown": "unknown",
     "Declined": "unknown",
     "Disk": "unknown",
+    "DiskError": "unknown",
     "KeyReused": "reused",
 }
 _OF_STATUS: dict[int, Verdict] = {0: "done", 3: "refused", 4: "unknown", 5: "partly_paid"}

@@ -349,6 +349,8 @@ def enrol(net: Net, folder: Path) -> str:
 @pytest.mark.parametrize("first_version", [2, 3])
 def test_a_bank_enrols_before_any_import(net: Net, command: Command, first_version: int) -> None:
     """S722. Every rerun gets the same client and account, and so does another folder after the import."""
+    net.run("governor set-ceiling 0 99999999 --as 0 --key governor.key")
+    wait_until(lambda: net.run("status")["members"][0]["ceiling"] == 99999999, "the new ceiling")
     if first_version == 3:
         net.move_to_version(3)
     first = enrol(net, folder := command.profile.parent)

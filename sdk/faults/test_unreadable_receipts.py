@@ -37,7 +37,7 @@ def require_tokens(net: Net) -> Path:
     )
     subprocess.run(line.split(), cwd=home, check=True)
     url, config = net.proxies[0].url.replace("http:", "https:"), home / "config.toml"
-    text = config.read_text().replace("localnet = true", f'api_url = "{url}"')
+    text = config.read_text().replace("localnet = true", "").replace(net.urls[0], url)
     config.write_text(f'{text}\n[api_tls]\ncertificate = "api.pem"\nkey = "api.key"\n')
     return home / "api.pem"
 
@@ -71,7 +71,7 @@ def test_a_credential_that_only_pays_is_not_stopped_by_its_clients_proof(net: Ne
 
 
 def lose_history(net: Net) -> None:
-    """The node loses some of the client's requests, among which is the 64th entry."""
+    """The node loses some of the client's requests, among which is the 64th entry, whose sequence is 63."""
     config = net.home / "validator-0/config.toml"
     config.write_text(config.read_text() + "\n[history]\nsegment_kib = 64\n")
     profile = epochal.Profile.read(net.home / "epochal.toml")
@@ -119,7 +119,7 @@ def test_an_import_ends_although_history_is_missing_and_frees_no_key(net: Net, p
     lose_history(net)
     with serving(net.home):
         net.run("governor waive-history 33 96 --as 0 --key governor.key")
-        store_untagged(old, "wages", "--sequence 62")
+        store_untagged(old, "wages", "--sequence 63")
         net.move_to_version(3)
         before = net.paid()
         found = import_keys(net, f"{old.outbox} --timeout 5s")
@@ -130,7 +130,7 @@ def test_an_import_ends_although_history_is_missing_and_frees_no_key(net: Net, p
 
 @pytest.mark.protocol(2)
 def test_an_import_passes_over_missing_history_only_after_a_waiver(net: Net, command: Command) -> None:
-    """S906. A node that rebuilds lacks receipts too. More are missing than the import reads at once."""
+    """S906, M1106. A node that rebuilds lacks receipts too. More are missing than one batch reads."""
     profile, sender = epochal.Profile.read(net.home / "epochal.toml"), epochal.Sender.client(0)
 
     def pay_as_486dc0ef(names: list[str]) -> list[int]:
@@ -152,7 +152,11 @@ def test_an_import_passes_over_missing_history_only_after_a_waiver(net: Net, com
         before, first = net.paid(), command.run("outbox import --no-old-keys", timeout=5)
         assert (command.pay("62").verdict, net.paid()) == ("unknown", before)
         assert (first.verdict, "no history is waived" in first.said) == ("unknown", True)
-        net.run("governor waive-history 1 600 --as 0 --key governor.key")
+        net.run("governor waive-history 1 10 --as 0 --key governor.key")
+        second = command.run("outbox import --no-old-keys", timeout=5)
+        assert (second.verdict, "history that is not waived" in second.said) == ("unknown", True)
+        last = net.run("status")["history_gap"]["end"] - 1
+        net.run(f"governor waive-history 1 {last} --as 0 --key governor.key")
         found = import_keys(net, f"--no-old-keys --timeout 5s --profile {command.profile}")
         assert (found["unread"] > 512, position_of(command, "rent"), net.paid()) == (True, rent, before)
 

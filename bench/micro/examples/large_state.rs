@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use bank::{CLIENTS, Traffic};
 use epochal_ledger::Ledger;
 use epochal_protocol::*;
-use epochal_replica::{Command, Executor, ExecutorInput, ExecutorOutput, Fetch, Report};
+use epochal_replica::{Command, Executor, ExecutorInput, ExecutorOutput, Fetch, HashJob, Report};
 use epochal_storage::{Committed, FsDisk, Lane, Options, Store, Task, TaskResult};
 use rand::{RngExt, SeedableRng};
 
@@ -94,7 +94,7 @@ struct Node {
     opened: (Time, Instant),
 }
 
-/// Starts an executor and its page readers.
+/// Starts an executor, its page readers and a hasher.
 fn start_executor(opened: (Time, Instant)) -> (mpsc::Sender<ExecutorInput>, mpsc::Receiver<Report>) {
     let ((input, inputs), (report, reports)) = (mpsc::channel(), mpsc::channel());
     let (fetch, fetches) = mpsc::channel::<Fetch>();
@@ -108,6 +108,10 @@ fn start_executor(opened: (Time, Instant)) -> (mpsc::Sender<ExecutorInput>, mpsc
             }
         });
     }
+    let ((hashing, hash_jobs), hashed) = (mpsc::channel::<HashJob>(), input.clone());
+    std::thread::spawn(move || {
+        hash_jobs.iter().for_each(|job| _ = hashed.send(ExecutorInput::Hashed(job.run())))
+    });
     std::thread::spawn(move || {
         let mut executor = Executor::default();
         loop {
@@ -117,6 +121,7 @@ fn start_executor(opened: (Time, Instant)) -> (mpsc::Sender<ExecutorInput>, mpsc
                 match output {
                     ExecutorOutput::Report(made) => _ = report.send(made),
                     ExecutorOutput::Fetch(pages) => _ = fetch.send(pages),
+                    ExecutorOutput::Hash(job) => _ = hashing.send(job),
                 }
             }
         }

@@ -19,7 +19,7 @@ const (
 	window = 10
 )
 
-// run is what docs/lab.md says of summary.json and timeline.csv.
+// run is what docs/internals/lab.md says of summary.json and timeline.csv.
 type run struct {
 	Passed       bool
 	Unresolved   int

@@ -17,7 +17,7 @@ func (n *Network) KeyFile(s proof.Signer) string {
 
 func (n *Node) papers() string { return n.Home + ".papers" }
 
-// StandBy follows "Prepare a standby" in docs/second-site.md, and gives the reason if the last step's check does not pass in time.
+// StandBy follows "Prepare a standby" in docs/operate/second-site.md, and gives the reason if the last step's check does not pass in time.
 func (n *Node) StandBy(first *Node, limit time.Duration, nameCosigner func()) (err error) {
 	network, file, invitation := n.network, n.Home+".json", n.Home+".invitation"
 	made := network.Run(append([]any{"standby", "init", "--home", n.Home, "--member", first.Number, "--address", n.Address, "--out", file,
@@ -25,7 +25,8 @@ func (n *Node) StandBy(first *Node, limit time.Duration, nameCosigner func()) (e
 	n.configure()
 	network.Run("standby", "sign", file, "--digest", made["digest"], "--key", network.KeyFile(network.Operators[first.Number]),
 		"--network", fmt.Sprintf("%x", network.ID), "--out", n.papers())
-	network.Run("standby", "admit", n.papers(), "--home", first.Home, "--out", invitation)
+	// The home's profile has never been used, and the other banks in it may all have moved since.
+	network.Run("standby", "admit", n.papers(), "--home", first.Home, "--endpoint", first.Endpoint.URL, "--out", invitation)
 	nameCosigner()
 	n.Disk = "a new home"
 	n.start("join", invitation, "--home", n.Home)

@@ -1,4 +1,4 @@
-// Package lab draws runs for epochal-lab, makes them and reads their results, as docs/lab.md describes. Only the lab has Byzantine validators.
+// Package lab draws runs for epochal-lab, makes them and reads their results, as docs/internals/lab.md describes. Only the lab has Byzantine validators.
 package lab
 
 import (
@@ -36,6 +36,7 @@ type Schedule struct {
 	Validators []int // founders and newcomers
 	Liars      []int
 	Lies       []string
+	LiarsLead  bool
 	Rounds     [][2]int // when each begins and ends
 	Flags      []string
 
@@ -97,6 +98,31 @@ func Overload(seed uint64, rate int) *Schedule {
 	return s
 }
 
+// Leaders has two of seven lie as leaders, and object to everyone else so that their turns come soon. Meanwhile whoever leads is
+// killed, paused and cut off. One liar censors, and the other holds back the time or the commits.
+func Leaders(seed uint64, rate int) *Schedule {
+	s := &Schedule{Seed: seed, rng: rand.New(rand.NewPCG(seed, 3)), LiarsLead: true, accounts: 20_000,
+		Validators: []int{0, 1, 2, 3, 4, 5, 6}, stakes: slices.Repeat([]int{1000}, 7)}
+	s.flags("", "--round-trip-ms 20", "--round-trip-ms 80")
+	s.Liars = sample(s.rng, s.Validators, 2)
+	objections := sample(s.rng, []string{"object", "hide-objection"}, 2)
+	for i, lie := range []string{"censor", []string{"slow-commit", "backdate"}[seed%2]} {
+		for _, lie := range []string{lie, objections[i]} {
+			s.Lies = append(s.Lies, lie)
+			s.add(0, "lie", s.Liars[i:i+1], lie)
+		}
+	}
+	for i, fault := range sample(s.rng, []string{"kill", "pause", "isolate"}, 3) {
+		start := 9000*i + s.between(5000, 7000)
+		s.add(start, fault, []int{leader}, "")
+		s.endRound(start, start+2000, s.Validators)
+	}
+	s.add(s.between(10_000, 13_000), "close-epoch", nil, "")
+	s.addLastCloses()
+	s.drawSteadyLoad(rate)
+	return s
+}
+
 func choose[T any](rng *rand.Rand, options ...T) T { return options[rng.IntN(len(options))] }
 
 func sample[T any](rng *rand.Rand, from []T, count int) (some []T) {
@@ -135,11 +161,15 @@ func newSchedule(seed uint64) *Schedule {
 	if s.suspects = sample(s.rng, s.Validators, 2); len(s.stakes) < 7 || s.rng.Float64() >= 0.6 || !s.suspectsAreFew(s.stakes) {
 		s.suspects = s.suspects[:1]
 	}
+	s.addLastCloses()
+	return s
+}
+
+func (s *Schedule) addLastCloses() {
 	for i := range lastCloses {
 		s.add(LoadMs+i*lastCloseMs, "close-epoch", nil, "")
 	}
 	s.add(LoadMs+lastCloses*lastCloseMs, "heal", nil, "")
-	return s
 }
 
 func (s *Schedule) suspectsAreFew(stakes []int) bool {

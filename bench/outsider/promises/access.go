@@ -104,9 +104,6 @@ func (s *script) newEndpoints() {
 	founders, newcomers := s.founders(), s.n.Nodes[len(s.founders()):]
 	s.n.WriteProfile(founders...)
 	following, fixed := s.newProfile("following", ""), s.newProfile("fixed", "follow_committee = false\n")
-	list := func(n *cluster.Node) {
-		s.n.Run(s.as(s.n.Operators[n.Number], "validator", "set-endpoints", n.Endpoint.URL, "--certificates", "api.pem", "--sequence", commandSequence)...)
-	}
 	pay := func(profile string) error {
 		_, err := s.n.Try(s.as(s.n.Clients[user], "transfer", "--from", userAccount, "--to", treasuries, "--amount", "1minor", "--profile", profile)...)
 		if exit, is := errors.AsType[*exec.ExitError](err); is && exit.ExitCode() == 3 {
@@ -120,13 +117,13 @@ func (s *script) newEndpoints() {
 		}
 	}
 	for _, n := range founders {
-		list(n)
+		s.listEndpoint(n)
 	}
 	cluster.Must(errors.Join(pay(following), pay(fixed)))
 	for i, leaver := range founders {
 		var askForSeat func()
 		s.steps(func() { askForSeat = s.admit(newcomers[i]) }, func() {
-			list(newcomers[i])
+			s.listEndpoint(newcomers[i])
 			askForSeat()
 			s.do(s.n.Operators[i], proof.Body{Op: proof.OpLeave})
 			s.expectSeats(fmt.Sprintf("with member %d replaced", i), i+1, i+2, i+3, i+4)
@@ -138,6 +135,10 @@ func (s *script) newEndpoints() {
 	if pay(fixed) == nil {
 		s.note("committee not followed", "a profile that may not follow it paid, though all its endpoints are gone")
 	}
+}
+
+func (s *script) listEndpoint(n *cluster.Node) {
+	s.n.Run(s.as(s.n.Operators[n.Number], "validator", "set-endpoints", n.Endpoint.URL, "--certificates", "api.pem", "--sequence", commandSequence)...)
 }
 
 // newProfile copies the present one to a folder of its own.

@@ -23,7 +23,7 @@ type payment struct {
 	entry   proof.Entry
 }
 
-// disaster loses three validators of seven under load, and follows docs/disaster.md, three times over. The model
+// disaster loses three validators of seven under load, and follows docs/operate/disaster.md, three times over. The model
 // does not follow this, so nothing is recorded: each receipt is held against the recovered log instead.
 func (s *script) disaster() {
 	s.auditor.Record, s.waiting = nil, context.Background()

@@ -15,10 +15,12 @@ import (
 )
 
 // runInLab has the lab found the network and inject the faults. The payers and the probes run beside the lab's own clients.
-func runInLab(o options, r *record, schedule *lab.Schedule) *cluster.Network {
+func runInLab(o options, r *record, plan scenario) *cluster.Network {
+	schedule := plan.inLab(r.Seed, o.rate)
 	run := lab.Start(cmp.Or(o.lab, o.Binary+"-lab"), o.Options, schedule)
-	s := newScript(o, r)
+	s := newScript(o, r, plan)
 	s.n, r.Genesis, r.Keys, r.Twins = run.Network, run.Genesis, run.Keys, schedule.Liars
+	r.LiarsLead = schedule.LiarsLead
 	r.Load = cluster.Span{From: run.At(0), To: run.At(lab.LoadMs)}
 	// Only the lab knows when each process runs. So all count as running throughout, and no time in a round of faults counts against a limit.
 	for _, round := range schedule.Rounds {

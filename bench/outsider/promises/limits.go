@@ -7,14 +7,14 @@ import (
 	"outsider/proof"
 )
 
-// notes is the model's part for "Allowances and approvals", "Netting" and "Returns" in docs/ledger.md.
+// notes is the model's part for "Allowances and approvals", "Netting" and "Returns" in docs/reference/ledger.md.
 // Each member has its own notes, so a sender finds no payment that was queued or proved at another.
 type notes struct {
 	log        []proof.Entry
 	treasuries map[uint32]*uint32 // by member
 	caps       map[grant]*proof.Caps
 	spent      map[grantDay]uint64
-	drawn      map[uint64]grantDay // by hold
+	drawn      map[uint64][]grantDay // by hold
 	approvers  map[uint64]*approver
 	approvals  map[approval]uint64 // when each ends
 	queue      map[uint64]queued
@@ -67,15 +67,23 @@ func put[K comparable, V any](l *ledger, m *map[K]V, key K, value V) {
 	(*m)[key], l.reversals = value, append(l.reversals, func() { (*m)[key] = old })
 }
 
-// drawsOn gives the allowance that a debit needs, if it needs one.
-func (l *ledger) drawsOn(sender uint32, t proof.Transfer) (grantDay, bool) {
+// drawsOn gives the allowances that a debit counts against: its sender's, and then the cap that the account has for its owner.
+func (l *ledger) drawsOn(sender uint32, t proof.Transfer) (days []grantDay) {
 	owner := l.accounts[t.From].Owner
 	treasury := l.treasuries[l.clients[owner].member]
-	sweep := treasury != nil && *treasury == sender && l.owns(sender, t.To) == ""
-	return grantDay{grant{t.From, sender}, l.cutoff}, owner != sender && !sweep
+	if treasury != nil && *treasury == sender && l.owns(sender, t.To) == "" {
+		return nil // a sweep
+	}
+	if owner != sender {
+		days = append(days, grantDay{grant{t.From, sender}, l.cutoff})
+	}
+	if own := (grant{t.From, owner}); l.caps[own] != nil {
+		days = append(days, grantDay{own, l.cutoff})
+	}
+	return days
 }
 
-// approvalOf does the same for an approval.
+// approvalOf gives the approval that a debit needs, if it needs one.
 func (l *ledger) approvalOf(sender uint32, t proof.Transfer) (approval, bool) {
 	if rule := l.approvers[t.From]; rule != nil && t.Amount > rule.above {
 		return approval{rule.since, l.clients[rule.client], sender, t}, true
@@ -87,19 +95,19 @@ func (l *ledger) withinLimits(sender uint32, t proof.Transfer) (why string) {
 	if !l.exists(t.From) {
 		return "unknown_account"
 	}
-	if day, needed := l.drawsOn(sender, t); needed {
+	for _, day := range l.drawsOn(sender, t) {
 		caps := l.caps[day.grant]
 		if caps == nil {
 			return "not_owner"
 		}
-		why = cmp.Or(unless(t.Amount <= caps.PerPayment, "above_payment_cap"), unless(t.Amount <= caps.PerDay-min(caps.PerDay, l.spent[day]), "above_daily_cap"))
+		why = cmp.Or(why, unless(t.Amount <= caps.PerPayment, "above_payment_cap"), unless(t.Amount <= caps.PerDay-min(caps.PerDay, l.spent[day]), "above_daily_cap"))
 	}
 	a, needed := l.approvalOf(sender, t)
 	return cmp.Or(why, unless(!needed || l.time < l.approvals[a], "not_approved"))
 }
 
 func (l *ledger) useLimits(sender uint32, t proof.Transfer) {
-	if day, needed := l.drawsOn(sender, t); needed {
+	for _, day := range l.drawsOn(sender, t) {
 		put(l, &l.spent, day, l.spent[day]+t.Amount)
 	}
 	if a, needed := l.approvalOf(sender, t); needed {
@@ -109,7 +117,7 @@ func (l *ledger) useLimits(sender uint32, t proof.Transfer) {
 
 // giveBack takes a hold that was not paid off the count of the day on which it was placed.
 func (l *ledger) giveBack(h *proof.Hold) {
-	if day, counted := l.drawn[h.ID]; counted {
+	for _, day := range l.drawn[h.ID] {
 		put(l, &l.spent, day, l.spent[day]-h.Transfer.Amount)
 	}
 }
@@ -120,7 +128,8 @@ func (l *ledger) serves(member, client uint32) string {
 
 func (l *ledger) allow(member uint32, q proof.Body) string {
 	put(l, &l.caps, grant{q.Account, q.Client}, q.Caps)
-	return cmp.Or(l.serves(member, q.Client), unless(l.owns(q.Client, q.Account) != "", "unknown_client"))
+	mayCap := q.Sender.Kind == proof.Operator && l.version >= 4
+	return cmp.Or(l.serves(member, q.Client), unless(mayCap || l.owns(q.Client, q.Account) != "", "unknown_client"))
 }
 
 // setLimit is for operators. Like the functions below, it leaves a refused request's changes to rollBack.
@@ -162,7 +171,10 @@ func (l *ledger) forBanks(sender uint32, q proof.Body) (why string) {
 			deal = new(proof.Deal(slices.Concat(q.Transfers, q.Others)))
 		}
 		put(l, &l.queue, l.position, queued{sender, l.clients[sender], q.Transfers[0], deal, ends})
-		return cmp.Or(l.mayOwe(sender, q.Transfers[0]), unless(l.version < 3 || fitsOneSet(slices.Concat(q.Transfers, q.Others)), "overflow"))
+		if why = l.mayOwe(sender, q.Transfers[0]); why != "" {
+			return why
+		}
+		return cmp.Or(unless(!l.isTooLarge(q.Transfers[0], false), "above_largest_amount"), unless(l.version < 3 || fitsOneSet(slices.Concat(q.Transfers, q.Others)), "overflow"))
 	case proof.OpUnqueue:
 		p := l.queue[q.Number]
 		put(l, &l.queue, q.Number, queued{})

@@ -181,6 +181,9 @@ func (p *program) startWorker() {
 // command runs the command. A third of its payments are killed, or given too little time.
 func (p *program) command(r *report) func() Result {
 	args, timeout, life := []any{r.Method, r.Account}, 6*time.Second, 10*time.Minute
+	if p.follows { // a process that finds most of its endpoints silent first waits for them for four seconds
+		timeout += 4 * time.Second
+	}
 	switch r.Method {
 	case "pay":
 		args = []any{"transfer", "--from", r.Account, "--to", r.Other, "--amount", fmt.Sprint(r.Amount, "minor"), "--idempotency-key", r.Name}
@@ -202,7 +205,10 @@ func (p *program) command(r *report) func() Result {
 	case "log":
 		args = []any{"log", "--from", r.Other, "--limit", 200}
 	}
-	c := p.s.n.Command(append(args, "--json", "--endpoint", p.endpoints(), "--timeout", fmt.Sprint(timeout.Milliseconds(), "ms"))...)
+	if !p.follows {
+		args = append(args, "--endpoint", p.endpoints())
+	}
+	c := p.s.n.Command(append(args, "--json", "--timeout", fmt.Sprint(timeout.Milliseconds(), "ms"))...)
 	var out, complaints bytes.Buffer
 	c.Stdout, c.Stderr = &out, &complaints
 	p.start(c)
@@ -229,7 +235,7 @@ func (p *program) command(r *report) func() Result {
 	}
 }
 
-// printed reads what docs/json-output.md describes.
+// printed reads what docs/reference/json-output.md describes.
 func printed(r *report, out io.Reader) (got Result) {
 	for values := json.NewDecoder(out); values.More(); {
 		var v struct {

@@ -19,7 +19,7 @@ type keyChange struct {
 	upheld bool
 }
 
-// twoKeys is a member's part in "Recovery keys" of docs/ledger.md.
+// twoKeys is a member's part in "Recovery keys" of docs/reference/ledger.md.
 type twoKeys struct {
 	recovery *proof.Key
 	changes  [2]*keyChange // by the key that each would replace

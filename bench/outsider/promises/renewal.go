@@ -14,6 +14,7 @@ import (
 // renewedTrust misleads two sets of programs with a rival history. One set's trust is renewed while the rival is behind the true
 // history, and the other's once it is ahead. Until its own renewal each must go on believing, or the script would show nothing.
 func (s *script) renewedTrust() {
+	s.needSDKs()
 	latest, thieves := s.startRival(), s.n.Nodes[1:4]
 	early, late := s.newUsers("early", thieves), s.newUsers("late", thieves)
 	early.renewAmidCalls(latest)

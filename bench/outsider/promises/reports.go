@@ -50,7 +50,7 @@ func (c *checker) reports() {
 			c.fail("SDK: no end", "%v never got a receipt: %s", r, r.Why)
 		}
 	}
-	for _, program := range []string{"the command", "Python", "Java"} {
+	for _, program := range c.Programs {
 		for _, method := range []string{"pay", "balance", "statement", "feed", "log"} {
 			if counts[program][method] == 0 {
 				c.fail("SDK: no end", "%s never completed a call of %s", program, method)
@@ -58,6 +58,7 @@ func (c *checker) reports() {
 		}
 		c.figure("SDKs: %s: %v", program, counts[program])
 	}
+	c.throughOutages()
 }
 
 // wasDown excuses a call whose worker may have been waiting to connect.

@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/sha512"
 	"embed"
+	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +40,7 @@ type users struct {
 	s         *script
 	folder    string
 	nodes     []*cluster.Node // their endpoints
+	follows   bool            // the command goes by its profile. With endpoints among its flags, it would ask no other node
 	programs  []*program
 	power     sync.RWMutex // held to start a call, and alone to cut the power
 	processes sync.WaitGroup
@@ -46,36 +50,53 @@ type users struct {
 func sdkGenesis(rng *rand.Rand) cluster.Genesis {
 	g := newGenesis(time.Duration(3+rng.IntN(3))*time.Second, 1000, 100, 100, 100, 100)
 	for i := range g.Settings {
-		g.Settings[i].Statements = i > 0 // docs/paying.md: name three
+		g.Settings[i].Statements = i > 0 // docs/pay/paying.md: name three
 	}
 	return g
 }
 
+// needSDKs is for a script that the command alone would not do for.
+func (s *script) needSDKs() {
+	if s.python == "" || s.jars == "" {
+		cluster.Must(fmt.Errorf("%s needs -python and -jars", s.r.Script))
+	}
+}
+
+// newUsers has the command, and each SDK that the flags name.
 func (s *script) newUsers(folder string, nodes []*cluster.Node) *users {
 	u := &users{s: s, folder: s.n.Path(folder), nodes: nodes}
 	cluster.Must(os.Mkdir(u.folder, 0o700))
 	cluster.Must(os.CopyFS(u.folder+".code", workers))
 	cluster.Must(os.WriteFile(s.n.Path("payer.key"), fmt.Appendf(nil, "%x", s.n.Clients[user].Key.Seed()), 0o600))
-	cluster.Must(os.WriteFile(filepath.Join(u.folder, "epochal.toml"), fmt.Appendf(nil,
-		"endpoints = [%q]\ndigest = \"%x\"\ntoken_file = \"../api.token\"\nca_file = \"../api.pem\"\nclient = %d\nkey = \"../payer.key\"\n",
-		s.n.Nodes[0].Endpoint.URL, s.n.Digest, user), 0o600))
-	jars, _ := filepath.Abs(filepath.Join(s.jars, "*"))
-	if out, err := exec.Command("javac", "-cp", jars, u.folder+".code/workers/Worker.java").CombinedOutput(); err != nil {
-		cluster.Must(fmt.Errorf("javac, with -jars %q: %w: %s", s.jars, err, out))
+	u.writeProfile(s.n.Nodes[0].Endpoint.URL)
+	commands := map[string][]string{"the command": nil}
+	if s.python != "" {
+		commands["Python"] = []string{s.python, u.folder + ".code/workers/worker.py"}
 	}
-	for name, worker := range map[string][]string{
-		"the command": nil,
-		"Python":      {s.python, u.folder + ".code/workers/worker.py"},
-		"Java":        {"java", "-Xmx512m", "-XX:+UseSerialGC", "-cp", jars + ":" + u.folder + ".code/workers", "Worker"},
-	} {
+	if s.jars != "" {
+		jars, _ := filepath.Abs(filepath.Join(s.jars, "*"))
+		if out, err := exec.Command("javac", "-cp", jars, u.folder+".code/workers/Worker.java").CombinedOutput(); err != nil {
+			cluster.Must(fmt.Errorf("javac, with -jars %q: %w: %s", s.jars, err, out))
+		}
+		commands["Java"] = []string{"java", "-Xmx512m", "-XX:+UseSerialGC", "-cp", jars + ":" + u.folder + ".code/workers", "Worker"}
+	}
+	s.keep(func() { s.r.Programs = slices.Sorted(maps.Keys(commands)) })
+	for name, worker := range commands {
 		u.programs = append(u.programs, &program{users: u, name: name, worker: worker, running: map[*exec.Cmd]bool{}, calls: map[string]chan Result{}})
 	}
 	return u
 }
 
+func (u *users) writeProfile(endpoints ...string) {
+	list, _ := json.Marshal(endpoints)
+	cluster.Must(os.WriteFile(filepath.Join(u.folder, "epochal.toml"), fmt.Appendf(nil,
+		"endpoints = %s\ndigest = \"%x\"\ntoken_file = \"../api.token\"\nca_file = \"../api.pem\"\nclient = %d\nkey = \"../payer.key\"\n",
+		list, u.s.n.Digest, user), 0o600))
+}
+
 func (u *users) any() *program { return u.programs[rand.IntN(len(u.programs))] }
 
-// pay sees one payment through, as docs/paying.md says. Under a key, any program may take over from another, or run beside it.
+// pay sees one payment through, as docs/pay/paying.md says. Under a key, any program may take over from another, or run beside it.
 func (u *users) pay(p *program, name string) {
 	r := report{Method: "pay", Name: name, Account: userAccount, Other: rand.Uint64N(largeAccount), Amount: 1 + rand.Uint64N(20)}
 	if r.Keyless = p.worker == nil && rand.IntN(3) == 0; !r.Keyless && rand.IntN(4) == 0 {
@@ -147,15 +168,12 @@ func (u *users) killAll() {
 	u.processes.Wait()
 }
 
-// sdks has the three SDKs pay and read while nodes are killed, paused, cut off and set back. They are killed too, and their machine loses its power.
-func (s *script) sdks() {
-	u := s.newUsers("users", s.n.Nodes)
-	machine := cluster.PowerOn(u.folder)
-	var using sync.WaitGroup
+// keepBusy has each program pay on three threads and read on two, for as long as the load lasts.
+func (u *users) keepBusy(using *sync.WaitGroup) {
 	for i, p := range u.programs {
 		for thread := range 5 {
 			using.Go(func() {
-				for n := 0; s.acting.Err() == nil; n++ {
+				for n := 0; u.s.acting.Err() == nil; n++ {
 					if time.Sleep(rand.N(400 * time.Millisecond)); thread < 3 {
 						u.pay(p, fmt.Sprintf("invoice-%d-%d-%d", i, thread, n))
 					} else {
@@ -165,6 +183,15 @@ func (s *script) sdks() {
 			})
 		}
 	}
+}
+
+// sdks has the three SDKs pay and read while nodes are killed, paused, cut off and set back. They are killed too, and their machine loses its power.
+func (s *script) sdks() {
+	s.needSDKs()
+	u := s.newUsers("users", s.n.Nodes)
+	machine := cluster.PowerOn(u.folder)
+	var using sync.WaitGroup
+	u.keepBusy(&using)
 	using.Go(u.rival)
 	using.Go(func() {
 		for time.Sleep(10 * time.Second); s.acting.Err() == nil; time.Sleep(rand.N(12 * time.Second)) {

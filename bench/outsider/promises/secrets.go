@@ -29,7 +29,7 @@ type roleCall struct {
 	api.Question
 }
 
-// callsOfPayer is the table of "Roles" in docs/api.md, for a credential that pays for one client and not for its colleague.
+// callsOfPayer is the table of "Roles" in docs/reference/api.md, for a credential that pays for one client and not for its colleague.
 func callsOfPayer(own, colleague proof.Signer) []roleCall {
 	calls := []roleCall{
 		{true, "get_balance", api.Question{Account: proof.SupplyAccount}},

@@ -27,7 +27,7 @@ func (s *script) moves(account int, want float64, what string, do func()) {
 	}
 }
 
-// sums holds the command to "Amounts" and "A payroll" in docs/paying.md, and "A refund" in docs/recipes.md.
+// sums holds the command to "Amounts" in docs/pay/paying.md, docs/pay/payroll.md, and "A refund" in docs/pay/recipes.md.
 func (s *script) sums() {
 	const from, to = treasuries + 1, treasuries + 2
 	payer, payee := s.treasurer(1), s.treasurer(2)

@@ -24,8 +24,10 @@ const (
 	OpUnqueue // Number is the position
 	OpSettleNet
 	OpFence
-	OpCosignedAnswer // this and the next are of version 4
+	OpCosignedAnswer // this and the rest are of version 4
 	OpNameCosigner   // Key is the node's
+	OpSetParticipantAccounts
+	OpSetSignedOff
 )
 
 // Caps are those of an allowance.

@@ -36,7 +36,7 @@ func (p Possession) Proves(key Key, use Use) bool {
 	return ed25519.Verify(key[:], frame(Hash{}, "possession", slices.Concat(key[:], []byte(use))), p[:])
 }
 
-// Token gives a credential's token for one endpoint, whose audience is its host:port. See "Getting in" of docs/api.md.
+// Token gives a credential's token for one endpoint, whose audience is its host:port. See "Getting in" of docs/reference/api.md.
 func Token(credential, audience string) (string, error) {
 	seed, err := hex.DecodeString(strings.TrimPrefix(strings.TrimSpace(credential), "epochal-credential-"))
 	if err != nil || len(seed) != ed25519.SeedSize {

@@ -155,6 +155,13 @@ type Item struct {
 
 func readItem(r *reader) Item { return Item{r.u64(), list(r, (*reader).u64)} }
 
+// ParseItems decodes a page of a feed that has no receipts.
+func ParseItems(raw []byte) ([]Item, error) {
+	r := &reader{data: raw}
+	items := list(r, readItem)
+	return items, r.end()
+}
+
 // takeIn gives the next value of a chain.
 func takeIn(chain Hash, item Item) Hash {
 	raw := le.AppendUint32(le.AppendUint64(nil, item.Key), uint32(len(item.Accounts)))

@@ -116,7 +116,7 @@ impl Settings {
         self.endpoint().is_none() && self.has_credentials() && !self.has_lasting_key()
     }
 
-    /// Completes an archive's own settings from the environment. `docs/storage.md` states these rules.
+    /// Completes an archive's own settings from the environment. `docs/operate/storage.md` states these rules.
     pub fn over(mut self, environment: Self, purpose: Purpose) -> io::Result<Self> {
         if let (None, Some(other)) = (self.endpoint(), environment.endpoint())
             && self.has_credentials()

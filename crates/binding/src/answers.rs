@@ -145,14 +145,14 @@ impl From<Mark> for epochal_protocol::Mark {
 }
 
 impl From<MemberDirectory> for Directory {
-    fn from(MemberDirectory { overseer, members, removed }: MemberDirectory) -> Self {
-        Self { overseer, members, removed }
+    fn from(MemberDirectory { overseer, members, removed, scheme }: MemberDirectory) -> Self {
+        Self { overseer, members, removed, scheme }
     }
 }
 
 impl From<Directory> for MemberDirectory {
-    fn from(Directory { overseer, members, removed }: Directory) -> Self {
-        Self { overseer, members, removed }
+    fn from(Directory { overseer, members, removed, scheme }: Directory) -> Self {
+        Self { overseer, members, removed, scheme }
     }
 }
 

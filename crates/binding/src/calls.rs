@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use epochal_client::{Client, Error, Feed, Profile, VerifiedReceipt};
 use epochal_protocol::codec::{decode, encode};
-use epochal_protocol::{AccountId, ClientId, CurrencyStatus, Hash, Operation, Position, Request, TextDigest};
+use epochal_protocol::{AccountId, ClientId, CurrencyStatus, Hash, Operation, Position, TextDigest};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::answers::{Balance, Entries, Limits, Lines, Listing, Statement};
@@ -46,17 +46,13 @@ impl Calls {
         Self { client, queue, questions, aside, outboxes: Kept::new(), feeds: Kept::new() }
     }
 
-    fn client(&self) -> Result<&Client, Failure> {
+    pub fn client(&self) -> Result<&Client, Failure> {
         self.client.get().ok_or_else(|| Kind::Malformed.because("the client has not been opened"))
     }
 
-    /// Thousands of submissions and balances may be open, so their futures do not take the room of the largest.
+    /// Thousands of balances may be open, so their futures do not take the room of the largest.
     pub async fn make(&self, call: Call, timeout: Duration) -> Result<Answer, Failure> {
         match call {
-            Call::Submit { request } => {
-                let request = Request::parse(request.into())?;
-                Ok(Answer::Receipt(self.client()?.submit(&request, timeout).await?))
-            }
             Call::Balance(account) => {
                 Ok(Answer::Value(encode(&Balance::from(self.client()?.balance(account, timeout).await?))))
             }
@@ -68,7 +64,8 @@ impl Calls {
     async fn make_rare(&self, call: Call, timeout: Duration) -> Result<Answer, Failure> {
         let client = self.client()?;
         Ok(Answer::Value(match call {
-            Call::Open(_) | Call::Submit { .. } | Call::Balance(_) => unreachable!("`make` takes these"),
+            Call::Open(_) | Call::Balance(_) => unreachable!("`make` takes these"),
+            Call::Submit { .. } => unreachable!("it goes in a burst"),
             Call::SubmitOnce { outbox, idempotency_key, operation, text_digest, until } => {
                 let (client, outbox) = (client.clone(), self.outbox(outbox));
                 let operation = with_digest(decode(&operation)?, text_digest);
@@ -92,10 +89,7 @@ impl Calls {
             Call::Currencies => {
                 encode(&Listing::of(client.currencies(timeout).await?, CurrencyStatus::to_record))
             }
-            Call::BusinessDays => {
-                let (days, _) = client.business_days(timeout).await?;
-                encode(&(days.day_seconds, days.cutoff_seconds))
-            }
+            Call::BusinessDays => encode(&client.business_days(timeout).await?.0),
             Call::Accounts { owner, from } => {
                 let accounts = client.accounts(owner, from, timeout).await?;
                 encode(&Listing::of(accounts, |(number, account)| (number, account.to_record())))

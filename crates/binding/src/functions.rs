@@ -51,6 +51,14 @@ fn answer(function: Function) -> Result<Vec<u8>, Failure> {
             encode(&(commit_proof, first, Vec::from_iter(proofs.iter().map(encode))))
         }
         Function::CheckEndpoint(url) => encode(&Options::default().check_endpoint(&url).map_err(Malformed)?),
+        Function::DayOf { days, time } => {
+            let is_sound =
+                days.cutoff_seconds < days.day_seconds && days.changes.iter().all(|it| it.cutoff.is_sound());
+            let day = is_sound
+                .then(|| days.day_of(time))
+                .ok_or_else(|| Kind::Malformed.because("no network has such days"))?;
+            encode(&(day.date, day.period.end))
+        }
         Function::VerifyEntries { proved, head } => proved.verify(&head).map(|()| Vec::new())?,
     })
 }

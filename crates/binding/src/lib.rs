@@ -17,6 +17,7 @@
 
 mod answers;
 mod aside;
+mod bursts;
 mod calls;
 mod core;
 mod dispatch;
@@ -33,3 +34,4 @@ pub use self::core::Core;
 pub use self::failure::{Failure, Kind};
 pub use self::functions::compute;
 pub use self::objects::Object;
+pub use self::panics::caught;

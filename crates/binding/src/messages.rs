@@ -10,9 +10,9 @@ use std::path::PathBuf;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
-    AccountId, CertifiedCheckpoint, Checkpoint, ClientId, CommitProof, Entry, Epoch, Hash, LedgerHead,
-    MemberId, MemberListing, NetworkId, Outcome, Overseer, PaymentId, Position, ProvedEntries, PublicKey,
-    QueuedPayment, Reference, RequestId, SavedTrust, Sender, Time, Transfer,
+    AccountId, BusinessDays, CertifiedCheckpoint, Checkpoint, ClientId, CommitProof, Entry, Epoch, Hash,
+    LedgerHead, MemberId, MemberListing, NetworkId, Outcome, Overseer, PaymentId, Position, ProvedEntries,
+    PublicKey, QueuedPayment, Reference, RequestId, SavedTrust, Scheme, Sender, Time, Transfer,
 };
 
 use crate::Failure;
@@ -101,7 +101,7 @@ pub enum Call {
     Directory,
     /// A [`Listing`](crate::Listing) of each currency's `Record`.
     Currencies,
-    /// The length of a day and its cut-off, as two `u64` of seconds.
+    /// The [`BusinessDays`].
     BusinessDays,
     /// A `Listing` of `(AccountId, Record)`.
     Accounts { owner: ClientId, from: AccountId },
@@ -177,6 +177,7 @@ pub struct Directory {
     pub overseer: Option<Overseer>,
     pub members: Vec<MemberListing>,
     pub removed: Vec<MemberId>,
+    pub scheme: Scheme,
 }
 
 /// A payment in the queue.
@@ -233,6 +234,8 @@ pub enum Function {
     VerifyEntries { proved: ProvedEntries, head: LedgerHead },
     /// Nothing. It fails unless a client could use this URL.
     CheckEndpoint(String),
+    /// The `Date` of the business day that a time is in, and then the `Time` at which that ends.
+    DayOf { days: BusinessDays, time: Time },
 }
 
 /// What an [`Object`](crate::Object) is made from.

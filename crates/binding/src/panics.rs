@@ -23,7 +23,7 @@ fn failure(message: Option<&str>) -> Failure {
     ))
 }
 
-/// Runs something on the host's thread.
+/// Runs something on one of the host's threads, and turns its panic into a failure.
 pub fn caught<T>(work: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
     panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
         Err(failure(panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied())))

@@ -1,5 +1,6 @@
 //! A file of transfers. All of it is read and checked before anything is signed.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::files;
 use crate::output::{Output, money};
+use crate::payee::{Lookup, Payee};
 use crate::sending::SigningArgs;
 use crate::session::Session;
 use crate::values::{NAME_THE_CURRENCY, parse_reference};
@@ -36,7 +38,10 @@ pub struct Batch {
 pub struct Row {
     pub line: u64,
     from: AccountId,
-    to: AccountId,
+    /// It is an account once the BICs have been looked up.
+    to: Payee,
+    /// The BIC that the file gave in its place, if any.
+    pub bic: Option<String>,
     amount: Amount,
     currency: Option<Currency>,
     pub reference: Option<Reference>,
@@ -68,7 +73,8 @@ impl Batch {
                 rows.push(Row {
                     line: table.line(),
                     from: table.parse(0, AccountId::parse)?,
-                    to: table.parse(1, AccountId::parse)?,
+                    to: table.parse(1, Payee::parse)?,
+                    bic: None,
                     amount: amounts.read(&table)?,
                     currency: table.parse_if_any(3, |code| code.to_ascii_uppercase().parse())?,
                     reference: table.parse_if_any(4, parse_reference)?,
@@ -78,6 +84,36 @@ impl Batch {
             Ok(Self { path: path.into(), rows, amounts, control_sums })
         };
         read().with_context(|| unusable(path))
+    }
+
+    /// It connects only if a row names a BIC. `first` gives whom an earlier run paid in each row, if that is known.
+    pub async fn look_up_bics(
+        &mut self,
+        signing: &SigningArgs,
+        first: impl FnOnce(&Self, &Session) -> Result<Option<Vec<AccountId>>>,
+    ) -> Result<()> {
+        if self.rows.iter().all(|row| matches!(row.to, Payee::Account(_))) {
+            return Ok(());
+        }
+        let look_up = async |session: &Session| {
+            let (payers, mut found) = (self.payers(session).await?, BTreeMap::new());
+            let lookup = Lookup::new(session, signing, first(self, session)?).await?;
+            for (nth, row) in self.rows.iter_mut().enumerate() {
+                let Payee::Bic(bic) = row.to.clone() else { continue };
+                let currency = payers[&row.from].1.currency;
+                let account = match found.entry((bic.clone(), currency)) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(new) => {
+                        let account = lookup.account(nth, &bic, currency).await;
+                        let account = account.with_context(|| format!("line {}", row.line));
+                        *new.insert(account.with_context(|| unusable(&self.path))?)
+                    }
+                };
+                (row.bic, row.to) = (Some(bic), Payee::Account(account));
+            }
+            Ok(())
+        };
+        signing.network.session(look_up).await
     }
 
     /// The transfers of a batch that goes in one request. It connects only if something depends on a currency.
@@ -144,7 +180,8 @@ impl Batch {
     ) -> Result<Vec<Transfer>> {
         let transfer = |(nth, row): (usize, &Row)| {
             let amount = self.minor_units(row, payers).map_err(|why| Flaw { line: row.line, why })?;
-            Ok(Transfer { from: row.from, to: row.to, amount, reference: reference(row.reference, nth) })
+            let Payee::Account(to) = row.to else { unreachable!("each BIC has been looked up") };
+            Ok(Transfer { from: row.from, to, amount, reference: reference(row.reference, nth) })
         };
         let transfers: Result<_, Flaw> = self.rows.iter().enumerate().map(transfer).collect();
         transfers.with_context(|| unusable(&self.path))

@@ -6,6 +6,7 @@ use epochal_input::Amount;
 use epochal_protocol::{AccountId, ClientId, Currency, GovernorId, Motion, Operation, Reference, Sender};
 
 use crate::output::Output;
+use crate::payee::Payee;
 use crate::profile::NetworkArgs;
 use crate::sending::SigningArgs;
 use crate::session::Session;
@@ -89,16 +90,19 @@ impl SupplyChange {
 
 #[derive(clap::Args)]
 pub struct IssueArgs {
-    /// The account to credit. The client must be the issuer of its currency
-    #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
-    to: AccountId,
+    /// The account to credit, or a bank's BIC. The client must be the issuer of its currency
+    #[arg(long, value_name = "ACCOUNT|BIC", value_parser = Payee::parse)]
+    to: Payee,
     #[command(flatten)]
     change: SupplyChange,
 }
 
 impl IssueArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let Self { to, change } = self;
+        let Self { to, mut change } = self;
+        let unnamed = || anyhow::anyhow!("to issue to a BIC, name the amount's currency, like 2.50EUR");
+        let to =
+            to.account(&mut change.signing, async |_| change.amount.currency().ok_or_else(unnamed)).await?;
         change.send(to, |amount, reference| Operation::Issue { to, amount, reference }, output).await
     }
 }

@@ -12,6 +12,7 @@ use epochal_protocol::{
 use serde_json::json;
 
 use crate::output::{self, Output};
+use crate::payee::Payee;
 use crate::profile::NetworkArgs;
 use crate::sending::SigningArgs;
 use crate::session::Session;
@@ -43,7 +44,8 @@ fn parse_reason(text: &str) -> Result<String> {
 fn paid_at(account: AccountId, directory: &MemberDirectory) -> Result<MemberId> {
     let mut members = (0..).map(MemberId).zip(&directory.members);
     let lister = members.find(|(_, listing)| listing.accounts.iter().any(|listed| listed.account == account));
-    lister.map(|(member, _)| member).with_context(|| {
+    let sponsor = directory.scheme.participant_at(account).map(|it| it.sponsor);
+    lister.map(|(member, _)| member).or(sponsor).with_context(|| {
         format!("this credential cannot find the bank of account {account}, so give --other-bank MEMBER")
     })
 }
@@ -113,9 +115,9 @@ pub struct MessageArgs {
     /// An account of the client's
     #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
     from: AccountId,
-    /// The account in whose owner's feed it appears
-    #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
-    to: AccountId,
+    /// The account in whose owner's feed it appears, or a bank's BIC
+    #[arg(long, value_name = "ACCOUNT|BIC", value_parser = Payee::parse)]
+    to: Payee,
     /// Your own name for it, such as the reference of the payment that it concerns [default: random]
     #[arg(long, value_parser = parse_reference)]
     reference: Option<Reference>,
@@ -127,7 +129,8 @@ pub struct MessageArgs {
 
 impl MessageArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let Self { from, to, reference, details, signing } = self;
+        let Self { from, to, reference, details, mut signing } = self;
+        let to = to.paid_from(from, &mut signing).await?;
         let message = Operation::Message { from, to, reference: signing.reference(reference, 0) };
         details.send(message, [from, to], signing, output).await
     }
@@ -159,6 +162,7 @@ impl OpenArgs {
                     entry.queued_at(index.unwrap_or(0)).context("that set has no such payment")?;
                 entry = session.entry(queued_at).await?;
             }
+            session.learn_units(output, || output::entry_line(&entry)).await;
             Ok((entry, session.client.network().id()))
         };
         let (entry, network) = self.network.session(fetch).await?;

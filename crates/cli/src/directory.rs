@@ -1,11 +1,16 @@
 //! `epochal directory`, and the options that name a BIC or an overseer.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
-use epochal_protocol::{EncryptionKey, MemberId, MemberListing, Overseer, PublicKey, is_bic};
+use epochal_protocol::{
+    EncryptionKey, MemberDirectory, MemberId, MemberListing, Overseer, PublicKey, SettlementAccount, is_bic,
+};
 
 use crate::output::Output;
 use crate::profile::NetworkArgs;
 use crate::session::Session;
+use crate::values::is_forbidden;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,31 +20,59 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, output: Output) -> Result<()> {
-        let read = async |session: &Session| Ok(session.client.directory(session.timeout).await?);
-        let directory = self.network.session(read).await?;
+        let read = async |Session { client, timeout, .. }: &Session| {
+            let directory = client.directory(*timeout).await?;
+            // A credential that may only pay reads no member's record.
+            match client.member_names(MemberId(0), *timeout).await.map_err(anyhow::Error::from) {
+                Err(error) if is_forbidden(&error) => Ok((directory, Vec::new())),
+                names => Ok((directory, names?)),
+            }
+        };
+        let (directory, names) = self.network.session(read).await?;
         let mut lines = vec![describe_overseer(directory.overseer.as_ref())];
-        let (listed, nothing) = (directory.members.len() as u32, MemberListing::default());
-        let unlisted = directory.removed.iter().copied().filter(|member| member.0 >= listed);
-        for member in (0..listed).map(MemberId).chain(unlisted) {
-            let MemberListing { bic, encryption_keys, accounts, endpoints, .. } =
-                directory.member(member).unwrap_or(&nothing);
-            let remark = if directory.removed.contains(&member) {
-                ": REMOVED, so other banks cannot pay it"
-            } else {
-                ""
-            };
-            lines.push(format!("Member {member}{remark}"));
-            lines.extend(bic.iter().map(|bic| format!("  BIC             {bic}")));
-            lines.extend(encryption_keys.iter().map(|key| format!("  encryption key  {key}")));
-            lines.extend(
-                accounts
-                    .iter()
-                    .map(|it| format!("  account         {} in {}", it.account.printed(), it.currency)),
-            );
-            lines.extend(endpoints.iter().map(|endpoint| format!("  endpoint        {}", endpoint.url)));
+        let known = directory.members.len().max(names.len()) as u32;
+        let sponsors = directory.scheme.participants.iter().map(|it| it.sponsor);
+        let named = directory.removed.iter().chain(&directory.scheme.signed_off).copied().chain(sponsors);
+        for member in BTreeSet::from_iter((0..known).map(MemberId).chain(named)) {
+            lines.extend(describe_member(&directory, member, names.get(member.0 as usize)));
         }
-        output.show(&directory, lines.join("\n"))
+        output.show(Named { directory: &directory, names: &names }, lines.join("\n"))
     }
+}
+
+#[derive(serde::Serialize)]
+struct Named<'a> {
+    #[serde(flatten)]
+    directory: &'a MemberDirectory,
+    names: &'a [String],
+}
+
+fn describe_member(directory: &MemberDirectory, member: MemberId, name: Option<&String>) -> Vec<String> {
+    let nothing = MemberListing::default();
+    let MemberListing { bic, encryption_keys, accounts, endpoints, .. } =
+        directory.member(member).unwrap_or(&nothing);
+    let signed_off = |is_off| if is_off { ": SIGNED OFF" } else { "" };
+    let remark = match directory.removed.contains(&member) {
+        true => ": REMOVED, so other banks cannot pay it",
+        false => signed_off(directory.scheme.signed_off.contains(&member)),
+    };
+    let account = |it: &SettlementAccount| format!("{} in {}", it.account.printed(), it.currency);
+    let name = name.map(|name| format!(" {name:?}")).unwrap_or_default();
+    let mut lines = vec![format!("Member {member}{name}{remark}")];
+    lines.extend(bic.iter().map(|bic| format!("  BIC             {bic}")));
+    lines.extend(encryption_keys.iter().map(|key| format!("  encryption key  {key}")));
+    lines.extend(accounts.iter().map(|it| format!("  account         {}", account(it))));
+    lines.extend(endpoints.iter().map(|endpoint| format!("  endpoint        {}", endpoint.url)));
+    for sponsored in directory.scheme.participants.iter().filter(|it| it.sponsor == member) {
+        lines.push(format!(
+            "  participant     {} {:?}{}",
+            sponsored.bic,
+            sponsored.name,
+            signed_off(sponsored.signed_off)
+        ));
+        lines.extend(sponsored.accounts.iter().map(|it| format!("    account       {}", account(it))));
+    }
+    lines
 }
 
 pub fn describe_overseer(overseer: Option<&Overseer>) -> String {

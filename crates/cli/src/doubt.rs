@@ -11,7 +11,7 @@ use epochal_client::{Outbox, OutboxError};
 
 use crate::exit::{self, Repeated, Unsettled};
 use crate::profile::{self, NetworkArgs};
-use crate::{payroll, sent};
+use crate::{payee, payroll, sent};
 
 /// Adds to a command's failure whatever is in doubt. `matches` are those of the innermost subcommand.
 pub fn judge(error: anyhow::Error, matches: &ArgMatches) -> anyhow::Error {
@@ -28,6 +28,9 @@ fn doubt(error: &anyhow::Error, matches: &ArgMatches) -> Option<Unsettled> {
     let key = matches.try_get_one::<String>("idempotency_key").ok().flatten().map(String::as_str);
     let batch = matches.try_get_one::<PathBuf>("batch").ok().flatten();
     let reason = exit::reason(error);
+    if reason.as_deref() == Some("idempotency_key_reused") && payee::may_differ_from_first_run() {
+        return Some(Unsettled::Relisted);
+    }
     // These say for good that the order itself is not carried out, whatever step went before it.
     let is_decided = error.is::<Repeated>()
         || (key.is_some() && matches!(reason.as_deref(), Some("called_off" | "idempotency_key_reused")));

@@ -42,9 +42,18 @@ impl Args {
     async fn enrol(&self, session: &Session, output: Output) -> Result<Settled> {
         let (operator_key, client_key) = (keygen::open(&self.key)?, keygen::open(&self.client_key.parse()?)?);
         let (member, operator) = (self.member, Sender::Operator(self.member));
-        let (governance, name) =
-            (session.node_status().await?.governance, format!("enrol {}", client_key.public()));
-        let currency = governance.context("the node that answered has no ledger yet")?.rules.stake_currency;
+        let (status, name) = (session.node_status().await?, format!("enrol {}", client_key.public()));
+        let governance = status.governance.context("the node that answered has no ledger yet")?;
+        let (currency, stake) = (governance.rules.stake_currency, self.stake);
+        // The ledger checks this too, but only once the money has been paid in.
+        if let Some(known) = status.members.iter().find(|known| known.id == member) {
+            ensure!(
+                stake <= known.ceiling,
+                "the stake is above the member's ceiling of {}, so nothing was sent; ask for less, or have the governors \
+                 pass `epochal governor set-ceiling {member} {stake}`",
+                known.ceiling
+            );
+        }
 
         let register = Operation::RegisterClient { key: client_key.public() };
         let draft = Draft::new(operator, operator_key.clone(), register).once_if_possible(name.clone());

@@ -46,6 +46,12 @@ pub enum Unsettled {
     /// The ledger has not said what became of the key, and another run may have paid it, or be paying it.
     #[error("what another run has sent is not known; it is safe to run the same command again")]
     KeyInDoubt,
+    /// The command names a BIC, for which another run may have paid an account that the directory no longer lists.
+    #[error(
+        "another run may have paid this order when its BIC stood for another account; run the same command again, and if this \
+         recurs, run it where it first ran, or give that account in place of the BIC"
+    )]
+    Relisted,
     /// A command of several requests has sent some. It is safe to repeat.
     #[error("part of this command was sent, and it is not finished; run the same command again")]
     Incomplete,
@@ -123,6 +129,7 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
             | Unsettled::LikePayroll
             | Unsettled::NoOutbox
             | Unsettled::OtherRows
+            | Unsettled::Relisted
             | Unsettled::Unfinished
             | Unsettled::Untagged,
         ) => (4, "unknown"),
@@ -130,7 +137,7 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
     }
 }
 
-/// The cause of a failure, as `--json` names it, if it is one that a script could act on. `docs/json-output.md` lists
+/// The cause of a failure, as `--json` names it, if it is one that a script could act on. `docs/reference/json-output.md` lists
 /// them.
 pub fn reason(error: &anyhow::Error) -> Option<String> {
     if let Some(Unsettled::Refused(outcome)) = error.downcast_ref() {

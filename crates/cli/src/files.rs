@@ -51,6 +51,7 @@ impl Json {
     pub const OPENING: Self = Self("supplies");
     pub const RECEIPT: Self = Self("receipt");
     pub const REQUEST: Self = Self("says");
+    pub const SIGNED: Self = Self("signed_requests");
     pub const STANDBY: Self = Self("as_validator");
 
     /// It replaces only an earlier file of this kind.

@@ -1,7 +1,6 @@
 //! `epochal gateway`.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use epochal_client::DecryptionKey;
@@ -13,15 +12,12 @@ use crate::profile::{NetworkArgs, Profile};
 use crate::session::Session;
 use crate::{home, keygen};
 
-/// How often the trust and the verified position are saved.
-const SAVE_GAP: Duration = Duration::from_secs(1);
-
 #[derive(clap::Args)]
 pub struct Args {
     /// Its listener, store and callers. The profile names the network, and the client and key that sign
     #[arg(long, default_value = "gateway.toml", value_name = "FILE")]
     config: PathBuf,
-    /// Print the OpenAPI description of the JSON API, and stop
+    /// Print the OpenAPI description of its API, and stop
     #[arg(long)]
     openapi: bool,
     /// Stop when standard input ends, so as not to outlive the process that started it
@@ -57,8 +53,6 @@ impl Args {
         } else {
             epochal_node::LogFormat::Text
         });
-        // Each call in progress over HTTP/1 has a connection of its own.
-        _ = rlimit::increase_nofile_limit(u64::MAX);
         tokio::runtime::Runtime::new()?.block_on(self.serve(config, profile, identity, output))
     }
 
@@ -76,23 +70,12 @@ impl Args {
             server = Server::open(config, session.client.clone(), identity) => server?,
             () = &mut signalled => return session.close(Ok(())),
         };
-        let url = server.url()?;
+        let url = server.url();
         output.show(
             json!({ "url": url, "admin_url": server.admin_url() }),
             format!("The gateway listens at {url}"),
         )?;
-        let stop = async {
-            while session.stop_on_conflict().is_ok() {
-                if let Err(error) = session.save_progress() {
-                    tracing::warn!("cannot save the trust: {error:#}");
-                }
-                tokio::select! {
-                    () = &mut signalled => break,
-                    () = tokio::time::sleep(SAVE_GAP) => {}
-                }
-            }
-        };
-        let result = server.run(stop).await;
+        let result = server.run(session.keep_saving(signalled)).await;
         session.close(result)
     }
 }

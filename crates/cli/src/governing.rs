@@ -14,7 +14,7 @@ use humantime::parse_duration;
 use crate::applying::Application;
 use crate::directory::{OverseerArgs, parse_bic};
 use crate::files;
-use crate::output::{Output, date};
+use crate::output::{self, Output, date};
 use crate::profile::NetworkArgs;
 use crate::rerun::Unstated;
 use crate::sending::SigningArgs;
@@ -42,7 +42,7 @@ pub enum Command {
         #[arg(required_unless_present = "name", conflicts_with = "name")]
         application: Option<PathBuf>,
         #[command(flatten)]
-        details: Option<Applicant>,
+        details: Applicant,
         /// The most stake that it may ask for [default: the smallest stake in genesis]
         #[arg(long, value_name = "STAKE")]
         ceiling: Option<Stake>,
@@ -119,6 +119,8 @@ pub enum Command {
         #[command(flatten)]
         signing: SigningArgs,
     },
+    #[command(flatten)]
+    Scheme(crate::scheme::MotionCommand),
     /// Name the overseer, or replace its keys
     SetOverseer {
         #[command(flatten)]
@@ -211,35 +213,31 @@ impl Command {
     pub async fn run(self, output: Output) -> Result<()> {
         let (motion, signing) = match self {
             Self::Motions { network } => {
-                let motions = network.session(async |session| session.proved_motions().await).await?;
-                return list(&motions, output);
+                let read = async |session: &Session| {
+                    let motions = session.proved_motions().await?;
+                    session
+                        .learn_units(output, || {
+                            Vec::from_iter(motions.iter().map(|it| output::motion(&it.motion)))
+                        })
+                        .await;
+                    Ok(motions)
+                };
+                return list(&network.session(read).await?, output);
             }
             Self::Approve { number, signing } => {
                 (signing.network.session(async |session| session.motion(number).await).await?, signing)
             }
+            Self::Scheme(command) => command.motion().await?,
             Self::SetRules { change, signing } => (Motion::SetRules(change.into()), signing),
             Self::Uphold { member, replaces, public_key: key, signing } => {
                 (Motion::UpholdKeyChange { member, replaces, key }, signing)
             }
             Self::Admit { application, details, ceiling, signing } => {
-                let Applicant { name, operator_key, node_key, address } = match application {
+                let applicant = match application {
                     Some(path) => files::read_json::<Application>(&path)?.into(),
-                    None => details.context("give an application, or the bank's details")?,
+                    None => details,
                 };
-                let OfferedKey { key: operator_key, proof: operator_proof } = operator_key;
-                let OfferedKey { key: node_key, proof: node_proof } = node_key;
-                (
-                    Motion::Admit {
-                        name,
-                        operator_key,
-                        operator_proof,
-                        node_key,
-                        node_proof,
-                        address,
-                        ceiling,
-                    },
-                    signing,
-                )
+                (applicant.motion(ceiling).context("give an application, or the bank's details")?, signing)
             }
             Self::SetCeiling { member, ceiling, signing } => {
                 (Motion::SetCeiling { member, ceiling }, signing)
@@ -283,24 +281,40 @@ impl Command {
 
 /// A bank's details, for one that has sent no application.
 #[derive(clap::Args)]
-#[group(requires_all = ["name", "operator_key", "node_key", "address"])]
+#[group(requires_all = ["name", "operator_key"])]
 pub struct Applicant {
-    #[arg(long, required = false)]
-    name: String,
+    #[arg(long, requires = "node")]
+    name: Option<String>,
     /// From `epochal keygen`
-    #[arg(long, required = false, value_name = "PUBLIC_KEY")]
-    operator_key: OfferedKey,
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    operator_key: Option<OfferedKey>,
     /// From `epochal keygen --for applicant:OPERATOR_KEY`
-    #[arg(long, required = false, value_name = "PUBLIC_KEY")]
-    node_key: OfferedKey,
+    #[arg(long, value_name = "PUBLIC_KEY", group = "node", requires = "address")]
+    node_key: Option<OfferedKey>,
     /// Where peers will reach its validator, as host:port
-    #[arg(long, required = false)]
-    address: String,
+    #[arg(long, requires = "node_key")]
+    address: Option<String>,
+    /// It runs no node, and pays through other banks' nodes
+    #[arg(long, group = "node", conflicts_with_all = ["address", "ceiling"])]
+    no_node: bool,
 }
 
 impl From<Application> for Applicant {
     fn from(Application { name, operator_key, node_key, address, .. }: Application) -> Self {
-        Self { name, operator_key, node_key, address }
+        let (node_key, address) = (Some(node_key), Some(address));
+        Self { name: Some(name), operator_key: Some(operator_key), node_key, address, no_node: false }
+    }
+}
+
+impl Applicant {
+    fn motion(self, ceiling: Option<Stake>) -> Option<Motion> {
+        let (name, OfferedKey { key: operator_key, proof: operator_proof }) =
+            (self.name?, self.operator_key?);
+        if self.no_node {
+            return Some(Motion::AdmitWithoutNode { name, operator_key, operator_proof });
+        }
+        let (OfferedKey { key: node_key, proof: node_proof }, address) = (self.node_key?, self.address?);
+        Some(Motion::Admit { name, operator_key, operator_proof, node_key, node_proof, address, ceiling })
     }
 }
 
@@ -356,7 +370,8 @@ fn list(motions: &[OpenMotion], output: Output) -> Result<()> {
         let OpenMotion { number, motion, approved_by, needed, expires, .. } = open;
         let governors: Vec<_> = approved_by.iter().map(|governor| governor.0).collect();
         let text = format!(
-            "motion {number}: {motion}\n  {} of {needed} approvals, by governors {governors:?}, until {}",
+            "motion {number}: {}\n  {} of {needed} approvals, by governors {governors:?}, until {}",
+            output::motion(motion),
             governors.len(),
             date(*expires)
         );

@@ -11,6 +11,7 @@ use epochal_protocol::{
 
 use crate::details::DetailsArgs;
 use crate::output::Output;
+use crate::payee::Payee;
 use crate::sending::SigningArgs;
 use crate::session::Session;
 use crate::values::{parse_deadline, parse_payment, parse_reference};
@@ -20,9 +21,9 @@ pub struct HoldArgs {
     /// The account to take the money from, which the client must own
     #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
     from: AccountId,
-    /// The account whose owner may accept or reject it
-    #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
-    to: AccountId,
+    /// The account whose owner may accept or reject it, or a bank's BIC
+    #[arg(long, value_name = "ACCOUNT|BIC", value_parser = Payee::parse)]
+    to: Payee,
     /// Like 2.50 or 100EUR in major units, or like 250minor
     #[arg(long)]
     amount: Amount,
@@ -73,6 +74,7 @@ impl HoldArgs {
     pub async fn run(self, output: Output) -> Result<()> {
         let Self { from, to, mut signing, .. } = self;
         ensure!(self.expires_in.as_secs() > 0, "a hold lasts from 1 second to 7 days");
+        let to = to.paid_from(from, &mut signing).await?;
         signing.deadline = self.expires_at.or(signing.deadline);
         let amount = signing.network.minor_units(from, self.amount).await?;
         let transfer = Transfer { from, to, amount, reference: signing.reference(self.reference, 0) };

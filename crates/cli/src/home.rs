@@ -174,15 +174,21 @@ pub fn host_of(address: &str) -> &str {
 /// Writes a certificate that callers pin, as they would an SSH host key. Replacing it means telling every one of them,
 /// so it lasts for years.
 fn self_signed(home: &Home, host: &str) -> Result<ApiTls> {
+    let (tls, (key, certificate)) =
+        (ApiTls { certificate: "api.pem".into(), key: "api.key".into() }, sign_own_certificate(host)?);
+    files::write_secret(&home.path().join(&tls.key), key.as_bytes())?;
+    files::write_text(&home.path().join(&tls.certificate), &certificate)?;
+    Ok(tls)
+}
+
+/// A new key and its certificate, in PEM.
+pub fn sign_own_certificate(host: &str) -> Result<(Zeroizing<String>, String)> {
     const LIFETIME: Duration = Duration::from_secs(5 * 365 * 24 * 60 * 60);
     let (host, key) = (host.trim_matches(['[', ']']), rcgen::KeyPair::generate()?);
     let mut params = rcgen::CertificateParams::new([host.to_owned()])?;
     params.distinguished_name.push(rcgen::DnType::CommonName, host);
     params.not_after = (SystemTime::now() + LIFETIME).into();
-    let tls = ApiTls { certificate: "api.pem".into(), key: "api.key".into() };
-    files::write_secret(&home.path().join(&tls.key), Zeroizing::new(key.serialize_pem()).as_bytes())?;
-    files::write_text(&home.path().join(&tls.certificate), &params.self_signed(&key)?.pem())?;
-    Ok(tls)
+    Ok((key.serialize_pem().into(), params.self_signed(&key)?.pem()))
 }
 
 #[derive(clap::Args)]

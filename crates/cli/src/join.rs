@@ -60,10 +60,10 @@ impl Args {
         let home = Home::at(&self.node.home);
         if !matches!(home.trusted(), Err(epochal_node::Error::NoTrust(_))) {
             output.remark(format_args!("{} has its checkpoint already; resuming.", self.node.home.display()));
+            self.add_opening_balances(&home, output)?;
             return self.config.pairing.read()?.pair(&home).map(|()| self.node);
         }
-        let invitations: Vec<Invitation> =
-            self.invitations.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
+        let invitations = self.read_invitations()?;
         let sponsors = match invitations.iter().max_by_key(|invitation| invitation.epoch) {
             Some(newest) => Sponsors::invited(&home, &invitations, newest.digest)?,
             None => Sponsors::given(&self.network)?,
@@ -108,6 +108,31 @@ impl Args {
             ));
         }
         Ok(self.node)
+    }
+
+    fn read_invitations(&self) -> Result<Vec<Invitation>> {
+        self.invitations.iter().map(|path| files::read_json(path)).collect()
+    }
+
+    /// Obeys `--accounts-csv` in a home that joined without it. One that has its own copy does not need the file any more.
+    fn add_opening_balances(&self, home: &Home, output: Output) -> Result<()> {
+        let Some(given) = &self.accounts_csv else { return Ok(()) };
+        let config = home.config()?;
+        if let Some(kept) = Statements::of(home, &config).and_then(|kept| kept.accounts_csv) {
+            let kept = home.path().join(kept);
+            output.remark(format_args!(
+                "It keeps its opening balances in {}, so {} is not read.",
+                kept.display(),
+                given.display()
+            ));
+            return Ok(());
+        }
+        ensure!(
+            config.statements.is_none(),
+            "{} has a table [statements], so name the opening balances there, as `accounts_csv`",
+            home.config_file().display()
+        );
+        self.keep_genesis(home, &self.read_invitations()?, home.trusted()?.checkpoint.network, output)
     }
 
     /// Keeps the genesis of whichever invitation has the true one.
@@ -157,7 +182,7 @@ impl Args {
 
 impl Sponsors {
     async fn fetch(&self, digest: Hash, timeout: Duration) -> Result<Renewal> {
-        trust::fetch(digest, None, self.urls(), self.options()?, timeout).await
+        trust::fetch(digest, self.urls(), self.options()?, timeout).await
     }
 
     /// The stake and the endpoints of each other seated member, which enough of the sponsors have vouched for.

@@ -1,8 +1,10 @@
 //! The `epochal` command. Each subcommand's options stand beside its code.
 
 mod accounts;
+mod amounts;
 mod applying;
 mod audit;
+mod bank;
 mod batch;
 mod contact;
 mod cosigner;
@@ -17,6 +19,7 @@ mod enrolling;
 mod evidence;
 mod exit;
 mod files;
+mod follower;
 mod founding;
 mod gateway;
 mod governing;
@@ -33,6 +36,7 @@ mod output;
 mod own_program;
 mod owner;
 mod pairing;
+mod payee;
 mod paying;
 mod payroll;
 mod profile;
@@ -41,8 +45,10 @@ mod queueing;
 mod reading;
 mod receipt;
 mod rerun;
+mod resolving;
 mod returnable;
 mod returning;
+mod scheme;
 mod sending;
 mod sent;
 mod session;
@@ -55,6 +61,7 @@ mod trust;
 mod turn;
 mod values;
 mod waivers;
+mod zones;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -117,8 +124,10 @@ enum Command {
     Message(details::MessageArgs),
     /// Open the sealed details of a payment or a message
     Details(details::OpenArgs),
-    /// Show the overseer, and each member's BIC, encryption keys, settlement accounts and endpoints
+    /// Show the overseer, and each bank's name, BIC, encryption keys, settlement accounts and endpoints
     Directory(directory::Args),
+    /// Show the business day, the cut-off, the time limit, the largest amounts and who has signed off
+    Scheme(scheme::Args),
     /// Create money, as the issuer of its currency
     Issue(currencies::IssueArgs),
     /// Destroy money of your own, which its issuer then owes you outside the ledger
@@ -160,6 +169,9 @@ enum Command {
     #[command(subcommand)]
     Trust(trust::Command),
 
+    /// Set up and run a bank's cosigner, node and gateways from one file
+    #[command(subcommand)]
+    Bank(bank::Command),
     /// Make a secret key, in a file or a hardware module, and print its public half
     Keygen(keygen::Args),
     /// Found a network from each bank's public file
@@ -169,9 +181,11 @@ enum Command {
     Node(home::NodeArgs),
     /// Run a bank's gateway, which signs and verifies for programs that speak plain JSON
     Gateway(gateway::Args),
+    /// Write the verified log into PostgreSQL, and serve the page of a scheme's operator or overseer
+    Follower(follower::Args),
     /// Run, make or pair a cosigner: the second machine without which a validator cannot vote
     Cosigner(cosigner::Args),
-    /// Bring a stopped validator's home from the release before to this one
+    /// Bring a stopped validator's home from release 0.1.0 to this one
     Migrate(cosigner::MigrateArgs),
     /// Make a new bank's home, and its application to join a network
     Apply(applying::ApplyArgs),
@@ -225,6 +239,9 @@ fn main() -> ExitCode {
         }
         Err(error) => error.exit(),
     };
+    if matches!(command, Command::Gateway(_)) {
+        heap::favour_speed();
+    }
     let output = Output { json };
     let mut matches = &matches;
     while let Some((_, inner)) = matches.subcommand() {
@@ -264,6 +281,7 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Message(args) => block_on(args.run(output)),
         Command::Details(args) => block_on(args.run(output)),
         Command::Directory(args) => block_on(args.run(output)),
+        Command::Scheme(args) => block_on(args.run(output)),
         Command::Issue(args) => block_on(args.run(output)),
         Command::Redeem(args) => block_on(args.run(output)),
         Command::Currency(command) => block_on(command.run(output)),
@@ -282,10 +300,12 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Log(args) => block_on(args.run(output)),
         Command::Status(args) => block_on(args.run(output)),
         Command::Trust(command) => block_on(command.run(output)),
+        Command::Bank(command) => command.run(output),
         Command::Keygen(args) => args.run(output),
         Command::Genesis(command) => command.run(output),
         Command::Node(args) => args.run(),
         Command::Gateway(args) => args.run(output),
+        Command::Follower(args) => args.run(output),
         Command::Cosigner(args) => args.run(output),
         Command::Migrate(args) => args.run(output),
         Command::Apply(args) => args.run(output),

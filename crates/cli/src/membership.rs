@@ -6,6 +6,7 @@ use epochal_protocol::{
 };
 
 use crate::credentials::RoleArgs;
+use crate::directory::parse_bic;
 use crate::output::Output;
 use crate::rerun::{self, Unstated};
 use crate::sending::SigningArgs;
@@ -53,6 +54,20 @@ pub enum MemberCommand {
         #[command(flatten)]
         signing: SigningArgs,
     },
+    /// List the accounts of an indirect participant that this bank sponsors, in place of those listed so far
+    SetParticipantAccounts {
+        #[arg(value_parser = parse_bic)]
+        bic: String,
+        /// At most one for each currency. None may be listed under another BIC
+        #[arg(value_name = "ACCOUNT", value_parser = AccountId::parse)]
+        accounts: Vec<AccountId>,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Have other banks' payments that need this bank's answer refused at once, as during maintenance. It can still pay
+    SignOff(Availability),
+    /// Take such payments again
+    SignOn(Availability),
     /// Let a credential in at every bank's nodes
     AddCredential {
         /// The file that `epochal credential` wrote, or the public key that it printed
@@ -104,6 +119,28 @@ pub enum MemberCommand {
     },
 }
 
+#[derive(clap::Args)]
+pub struct Availability {
+    /// Only the indirect participant with this BIC [default: the member, with all that it sponsors]
+    #[arg(long, value_name = "BIC", value_parser = parse_bic)]
+    participant: Option<String>,
+    /// Sign as the client that owns one of the bank's listed accounts, and not as its operator
+    #[arg(long)]
+    client: bool,
+    #[command(flatten)]
+    signing: SigningArgs,
+}
+
+impl Availability {
+    async fn set(self, signed_off: bool, output: Output) -> Result<()> {
+        let operation = Operation::SetSignedOff { participant: self.participant, signed_off };
+        match self.client {
+            true => self.signing.send_as_client(operation, output).await,
+            false => self.signing.send(operator, operation, output).await,
+        }
+    }
+}
+
 impl MemberCommand {
     pub async fn run(self, output: Output) -> Result<()> {
         let (operation, signing) = match self {
@@ -118,6 +155,11 @@ impl MemberCommand {
             Self::SetSettlementAccounts { accounts, signing } => {
                 (Operation::SetSettlementAccounts { accounts }, signing)
             }
+            Self::SetParticipantAccounts { bic, accounts, signing } => {
+                (Operation::SetParticipantAccounts { bic, accounts }, signing)
+            }
+            Self::SignOff(bank) => return bank.set(true, output).await,
+            Self::SignOn(bank) => return bank.set(false, output).await,
             Self::AddCredential { credential, role, mut expires, mut signing } => {
                 if let Some(Expiry { time, duration: Some(duration) }) = &mut expires
                     && signing.idempotency_key.is_some()

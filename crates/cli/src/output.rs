@@ -8,12 +8,14 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use epochal_ledger::Rules;
 use epochal_protocol::{
-    AccountId, Content, CounterTransfer, CurrencyStatus, Details, Entry, Exchange, Operation, Outcome,
-    Reference, Request, Time, Transfer, UNTIL_DEADLINE, deal_of,
+    AccountId, Content, CounterTransfer, Details, Entry, Exchange, Motion, Operation, Outcome, Reference,
+    Request, Time, Transfer, UNTIL_DEADLINE, deal_of,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
 
+pub use crate::amounts::money;
+use crate::amounts::{self, Unit};
 use crate::exit;
 
 #[derive(Clone, Copy)]
@@ -76,11 +78,6 @@ pub fn date(time: Time) -> String {
         .to_string()
 }
 
-/// Like `2.50 EUR`.
-pub fn money(minor_units: i128, currency: &CurrencyStatus) -> String {
-    format!("{} {}", currency.format(minor_units), currency.currency)
-}
-
 /// A reference for a CSV file. One that a spreadsheet would take for a number, and round, gets the hyphens of a UUID.
 pub fn reference_cell(reference: Reference) -> String {
     let digits = reference.to_string();
@@ -107,6 +104,7 @@ pub fn entry_line(entry: &Entry) -> String {
         }
         Content::Expired(hold) | Content::SaltedExpired(hold, _) => {
             let Transfer { from, amount, .. } = hold.transfer;
+            let amount = amounts::amount(amount, from);
             format!("hold {} expires, and {amount} goes back to account {from}", hold.id)
         }
         Content::DisasterRecovery => "the members recover from the loss of a quorum".into(),
@@ -147,7 +145,7 @@ fn operation(operation: &Operation) -> String {
         Void => "voids the sequence".into(),
         Fence => "voids every unused sequence below its own".into(),
         Transfers { transfers, all_or_nothing } => match &transfers[..] {
-            [lone] => format!("pays {} from account {} to account {}", lone.amount, lone.from, lone.to),
+            [lone] => format!("pays {}", movement(lone)),
             _ => format!(
                 "makes {} transfers{}",
                 transfers.len(),
@@ -172,7 +170,7 @@ fn operation(operation: &Operation) -> String {
         SetRecoveryKey { key, .. } => format!("asks to make {key} its recovery key"),
         RecoverOperatorKey { key, .. } => format!("asks to make {key} the operator key"),
         CancelKeyChange => "withdraws its change of key".into(),
-        Approve(motion) => format!("approves {motion}"),
+        Approve(decided) => format!("approves {}", motion(decided)),
         RequestRekey { .. } => "asks for a close that renews the voting keys".into(),
         Answer { .. } | CosignedAnswer { .. } => "answers the roll call".into(),
         Close { .. } => "says close".into(),
@@ -180,22 +178,27 @@ fn operation(operation: &Operation) -> String {
         HoldHistory { through, .. } if through.0 == 0 => "withdraws its claim to hold the history".into(),
         HoldHistory { through, .. } => format!("holds the history through position {through}"),
         Accuse(evidence) => format!("gives evidence of double signing in epoch {}", evidence.epoch()),
-        Issue { to, amount, .. } => format!("issues {amount} to account {to}"),
-        Redeem { from, amount, .. } => format!("redeems {amount} from account {from}"),
+        Issue { to, amount, .. } => format!("issues {} to account {to}", amounts::amount(*amount, *to)),
+        Redeem { from, amount, .. } => {
+            format!("redeems {} from account {from}", amounts::amount(*amount, *from))
+        }
         Hold { transfer: Transfer { from, to, amount, .. }, counter, seconds } => {
             let end = if *seconds == UNTIL_DEADLINE {
                 "until its deadline".into()
             } else {
                 format!("for {seconds} s")
             };
+            let amount = amounts::amount(*amount, *from);
             format!("holds {amount} of account {from} for account {to}{}, {end}", against(*counter))
         }
         Accept { hold, exchange: None } => format!("accepts hold {hold}"),
         Accept { hold, exchange: Some(Exchange { to, amount, counter }) } => {
+            let amount = amounts::amount(*amount, *to);
             format!("accepts hold {hold} of {amount} to account {to}{}", against(Some(*counter)))
         }
         Reject { hold } => format!("rejects hold {hold}"),
         Return { transfer: Transfer { from, to, amount, .. }, original } => {
+            let amount = amounts::amount(*amount, *from);
             format!("returns {amount} of the payment {original}, from account {from} to account {to}")
         }
         CloseAccount { account } => format!("closes account {account}"),
@@ -206,6 +209,13 @@ fn operation(operation: &Operation) -> String {
         SetSettlementAccounts { accounts } => {
             format!("lists the settlement accounts {:?}", Vec::from_iter(accounts.iter().map(|it| it.0)))
         }
+        SetParticipantAccounts { bic, accounts } => {
+            format!("lists the accounts {:?} for {bic:?}", Vec::from_iter(accounts.iter().map(|it| it.0)))
+        }
+        SetSignedOff { participant, signed_off } => {
+            let whom = participant.as_ref().map_or("its bank".into(), |bic| format!("{bic:?}"));
+            format!("signs {whom} {}", if *signed_off { "off" } else { "on" })
+        }
         SetEncryptionKey { key } => format!("lists the encryption key {key}"),
         SetCredential { credential } => format!("lists the credential {}", credential.key),
         RevokeCredential { key } => format!("revokes the credential {key}"),
@@ -213,7 +223,8 @@ fn operation(operation: &Operation) -> String {
         ProvePayment { .. } => "proves a payment, in order to return it".into(),
         SetAllowance { account, client, caps: Some(caps) } => format!(
             "lets client {client} pay {} at a time and {} a day from account {account}",
-            caps.per_payment, caps.per_day
+            amounts::amount(caps.per_payment, *account),
+            amounts::amount(caps.per_day, *account)
         ),
         SetAllowance { account, client, caps: None } => {
             format!("ends the allowance of client {client} on account {account}")
@@ -223,20 +234,22 @@ fn operation(operation: &Operation) -> String {
         RequireApproval { account, rule: Some(rule) } => {
             format!(
                 "has client {} approve payments of over {} from account {account}",
-                rule.approver, rule.above
+                rule.approver,
+                amounts::amount(rule.above, *account)
             )
         }
         RequireApproval { account, rule: None } => format!("lets account {account} pay without approval"),
         ApprovePayment { spender, transfer: Transfer { from, to, amount, .. }, seconds } => {
+            let amount = amounts::amount(*amount, *from);
             let payee =
                 if *to == AccountId::REDEEMED { "its issuer".into() } else { format!("account {to}") };
             format!(
                 "approves, for {seconds} s, that client {spender} pays {amount} from account {from} to {payee}"
             )
         }
-        Queue { transfer: leg @ Transfer { from, to, amount, .. }, seconds, others } => {
+        Queue { transfer: leg, seconds, others } => {
             let deal = deal_of(*leg, others).map(|set| format!(", in the deal {set:.8}")).unwrap_or_default();
-            format!("queues {amount} from account {from} to account {to}, for {seconds} s{deal}")
+            format!("queues {}, for {seconds} s{deal}", movement(leg))
         }
         Unqueue { position } => format!("cancels the payment that was queued at position {position}"),
         SettleNet { payments } => format!("settles {} queued payment(s) together", payments.len()),
@@ -244,10 +257,26 @@ fn operation(operation: &Operation) -> String {
     }
 }
 
+fn movement(Transfer { from, to, amount, .. }: &Transfer) -> String {
+    format!("{} from account {from} to account {to}", amounts::amount(*amount, *from))
+}
+
+/// A motion's own words, and then any amount that they state, in major units.
+pub fn motion(motion: &Motion) -> String {
+    let major = match *motion {
+        Motion::SetLargestAmount { currency, amount: Some(amount), .. } => {
+            amounts::known(Unit::Named(currency))
+                .map(|it| format!(", which is {}", money(amount.into(), &it)))
+        }
+        _ => None,
+    };
+    format!("{motion}{}", major.unwrap_or_default())
+}
+
 /// The counter-transfer of a hold, if it has one, as the end of a sentence.
 fn against(counter: Option<CounterTransfer>) -> String {
     let words = |CounterTransfer { from, to, amount }| {
-        format!(", against {amount} from account {from} to account {to}")
+        format!(", against {}", movement(&Transfer { from, to, amount, reference: Reference::ZERO }))
     };
     counter.map(words).unwrap_or_default()
 }
@@ -264,15 +293,17 @@ pub fn outcome(request: &Request, outcome: &Outcome) -> String {
             format!("nothing more; sequence {first} had used its idempotency key, so read that receipt")
         }
         Outcome::Pinned => "not yet; the log had outgrown the proof, and a new one will hold".into(),
-        Outcome::Moved(amount) => format!("done; the amount was {amount}"),
+        Outcome::Moved(amount) => match request.operation() {
+            Operation::SetStake { account, .. } | Operation::Withdraw { account } => {
+                format!("done; the amount was {}", amounts::amount(*amount, account))
+            }
+            _ => format!("done; the amount was {amount} minor units"),
+        },
         Outcome::Held { hold, expires } => format!("done; it is hold {hold}, until {}", date(*expires)),
         Outcome::Scheduled { due } => {
             format!("scheduled; send the same again from {} to complete it", date(*due))
         }
-        Outcome::Resolved(hold) => {
-            let Transfer { from, to, amount, .. } = hold.transfer;
-            format!("done; it was for {amount} from account {from} to account {to}")
-        }
+        Outcome::Resolved(hold) => format!("done; it was for {}", movement(&hold.transfer)),
         Outcome::Created(id) => match request.operation() {
             Operation::OpenAccount { .. } => {
                 format!("done; it is account {id}, printed as {}", AccountId(*id).printed())
@@ -310,9 +341,7 @@ pub fn transfers_in(request: &Request) -> Vec<Transfer> {
 fn name_transfer(transfers: &[Transfer], index: u32) -> String {
     let number = u64::from(index) + 1;
     match transfers.get(index as usize) {
-        Some(Transfer { from, to, amount, .. }) => {
-            format!("transfer {number} ({amount} from account {from} to account {to})")
-        }
+        Some(transfer) => format!("transfer {number} ({})", movement(transfer)),
         None => format!("transfer {number}"),
     }
 }

@@ -102,11 +102,15 @@ pub fn is_assumed() -> bool {
     OWNER.get().is_some()
 }
 
+/// Whether root has kept its rights, and another user could change where this path leads.
+pub fn is_anothers(path: &Path) -> bool {
+    geteuid().is_root() && first_step(path, MAX_LINKS, &|step| !is_under_roots_control(step)).is_some()
+}
+
 /// Fails if root has kept its rights, and another user's profile has appeared since [`assume`] looked for one.
 pub fn check_is_not_anothers(profile: &Path) -> Result<()> {
     ensure!(
-        !geteuid().is_root()
-            || first_step(profile, MAX_LINKS, &|step| !is_under_roots_control(step)).is_none(),
+        !is_anothers(profile),
         "{} is another user's, and was not there when this command began; run it again",
         profile.display()
     );

@@ -57,7 +57,7 @@ impl Offered {
             ensure!(
                 offered.cosigner_key == held.cosigner_key || !home.holds_indispensable_key()?,
                 "the cosigner at {} holds half of a key that every quorum needs, so nothing would commit again without it. \
-                 If it is lost for good, that is a disaster: move keys/ aside, run this again, and see docs/disaster.md",
+                 If it is lost for good, that is a disaster: move keys/ aside, run this again, and see docs/operate/disaster.md",
                 held.address
             );
         }

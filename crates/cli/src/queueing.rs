@@ -6,24 +6,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use epochal_client::resolver::{Resolver, Waiting};
 use epochal_input::Amount;
-use epochal_protocol::limits::MAX_NETTED_CREDIT;
-use epochal_protocol::{
-    Account, AccountId, Entry, Epoch, Operation, Outcome, Position, QueuedPayment, Reference, Refusal,
-    Sender, Transfer,
-};
-use futures_util::future::try_join_all;
+use epochal_protocol::{AccountId, Entry, Epoch, Operation, Position, QueuedPayment, Reference, Transfer};
 use serde_json::json;
 
 use crate::details::DetailsArgs;
 use crate::output::{Output, date, money};
+use crate::payee::Payee;
 use crate::profile::NetworkArgs;
-use crate::receipt;
-use crate::sending::{Draft, SigningArgs};
+use crate::resolving::{Search, follow_log};
+use crate::sending::SigningArgs;
 use crate::session::Session;
 use crate::values::parse_reference;
-
-/// How many accounts the resolver reads at once.
-const READS_AT_ONCE: usize = 64;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -55,6 +48,9 @@ pub enum Command {
     },
     /// Find and settle sets of queued payments, until no more are found
     Resolve {
+        /// Run as a service: go on until stopped, and read the queue from the state, however long the log is
+        #[arg(long, short, conflicts_with = "from")]
+        follow: bool,
         #[command(flatten)]
         start: Start,
         #[command(flatten)]
@@ -67,9 +63,9 @@ pub struct AddArgs {
     /// The account to debit
     #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
     from: AccountId,
-    /// The account to credit
-    #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
-    to: AccountId,
+    /// The account to credit, or a bank's BIC
+    #[arg(long, value_name = "ACCOUNT|BIC", value_parser = Payee::parse)]
+    to: Payee,
     /// Like 2.50 or 100EUR in major units, or like 250minor
     #[arg(long)]
     amount: Amount,
@@ -101,26 +97,6 @@ pub struct Start {
     from: Position,
 }
 
-impl Start {
-    /// Brings a resolver up to the end of the log, and goes on from there the next time.
-    async fn follow(
-        &mut self,
-        resolver: &mut Resolver,
-        mut follow: impl FnMut(&mut Resolver, &Entry),
-        Session { client, timeout, .. }: &Session,
-    ) -> Result<()> {
-        let head = client.balance(AccountId(0), *timeout).await?;
-        while self.from.max(Position(1)) <= head.position {
-            for entry in client.log(self.from, 0, *timeout).await? {
-                follow(resolver, &entry);
-                self.from = entry.position.next();
-            }
-            resolver.expire(head.time);
-        }
-        Ok(())
-    }
-}
-
 impl Command {
     pub async fn run(self, output: Output) -> Result<()> {
         match self {
@@ -150,9 +126,20 @@ impl Command {
                     "this may sign several requests, so it takes no --sequence, --sign-to, --idempotency-key or --deadline"
                 )
             }
-            Self::Resolve { start, signing } => {
+            Self::Resolve { follow, start, signing } => {
                 let signing = signing.of_client()?;
-                signing.network.session(async |session| resolve(start, &signing, session, output).await).await
+                let resolve = async |session: &Session| {
+                    let search = Search::new(start.from, &signing, session, output)?;
+                    if !follow {
+                        return search.once().await;
+                    }
+                    let signalled = epochal_node::stop_signal()?;
+                    tokio::select! {
+                        failure = search.serve() => failure,
+                        () = signalled => Ok(()),
+                    }
+                };
+                signing.network.session(resolve).await
             }
         }
     }
@@ -160,7 +147,8 @@ impl Command {
 
 impl AddArgs {
     async fn run(self, output: Output) -> Result<()> {
-        let Self { from, to, amount, signing, .. } = self;
+        let Self { from, to, amount, mut signing, .. } = self;
+        let to = to.paid_from(from, &mut signing).await?;
         let (reference, mut legs) = (signing.reference(self.reference, 0), Vec::new());
         for (from, to, amount) in [(from, to, amount)].into_iter().chain(self.with) {
             legs.push(Transfer {
@@ -195,7 +183,7 @@ async fn all_waiting(mut start: Start, session: &Session) -> Result<Vec<Waiting>
             queue.set_expiry(entry.position, entry.time + Duration::from_secs(seconds.into()));
         }
     };
-    start.follow(&mut queue, follow, session).await?;
+    follow_log(&mut start.from, &mut queue, follow, session).await?;
     let left = BTreeSet::from_iter(queue.waiting().map(|it| it.payment.position));
     unsure.retain(|_, positions| positions.iter().any(|position| left.contains(position)));
     for (payer, positions) in unsure {
@@ -242,85 +230,4 @@ async fn queued_at(positions: &[Position], session: &Session) -> Result<Vec<Queu
         }
     }
     Ok(payments)
-}
-
-/// Reads these accounts into `accounts`.
-async fn read_accounts(
-    ids: BTreeSet<AccountId>,
-    accounts: &mut BTreeMap<AccountId, Account>,
-    session: &Session,
-) -> Result<()> {
-    for ids in Vec::from_iter(ids).chunks(READS_AT_ONCE) {
-        accounts
-            .extend(ids.iter().copied().zip(try_join_all(ids.iter().map(|&id| session.account(id))).await?));
-    }
-    Ok(())
-}
-
-/// It takes in what is queued meanwhile, but ends once no set is left among the payments that it began with.
-async fn resolve(mut log: Start, signing: &SigningArgs, session: &Session, output: Output) -> Result<()> {
-    let (sender, key) = (Sender::Client(signing.client()?), signing.open_key()?);
-    let (mut resolver, mut accounts) = (Resolver::default(), BTreeMap::new());
-    log.follow(&mut resolver, Resolver::follow, session).await?;
-    let first_new = log.from;
-    // Version 2 queued these, and version 3 settles none of them.
-    if session.client.network().light_client().latest().next_version > 2 {
-        let too_large =
-            resolver.waiting().map(|it| it.payment).filter(|it| it.transfer.amount > MAX_NETTED_CREDIT);
-        Vec::from_iter(too_large).into_iter().for_each(|payment| resolver.forget(payment.position));
-    }
-    loop {
-        let named = resolver.waiting().flat_map(|it| [it.payment.transfer.from, it.payment.transfer.to]);
-        let unread = named.filter(|id| !accounts.contains_key(id)).collect();
-        read_accounts(unread, &mut accounts, session).await?;
-        let count = resolver.waiting().count();
-        resolver.forget_stopped(&accounts);
-        if let stopped @ 1.. = count - resolver.waiting().count() {
-            output.remark(format_args!(
-                "Leaving out {stopped} payment(s) of accounts that are frozen or closed."
-            ));
-        }
-        let balances = accounts.iter().map(|(&id, account)| (id, account.balance)).collect();
-        let payments = resolver.find(&balances);
-        if payments.is_empty() {
-            output.remark(format_args!(
-                "{} payment(s) wait for funds or for other legs, or have lost their signer's key.",
-                resolver.waiting().count()
-            ));
-            return Ok(());
-        }
-        let is_last = payments.iter().all(|payment| payment.position >= first_new) && {
-            let mut old = resolver.clone();
-            let new = resolver.waiting().map(|it| it.payment.position).filter(|&at| at >= first_new);
-            new.for_each(|position| old.forget(position));
-            old.find(&balances).is_empty()
-        };
-        let draft = Draft::new(sender, key.clone(), Operation::SettleNet { payments: payments.clone() });
-        let saved = draft.settle(session).await?.finish();
-        match *saved.outcome() {
-            Outcome::BatchRefused(index, refusal) => {
-                let position = payments[index as usize].position;
-                output.remark(format_args!("Leaving out the payment at position {position}: {refusal}."));
-                if matches!(refusal, Refusal::DebitsFrozen | Refusal::CreditsFrozen | Refusal::AccountClosed)
-                {
-                    accounts.clear();
-                }
-            }
-            Outcome::Refused(Refusal::InsufficientFunds) => {
-                output.remark(format_args!("A balance has just fallen. Searching again."));
-                accounts.clear();
-            }
-            _ => {
-                receipt::show(&saved.receipt(), output)?;
-                for id in payments.iter().flat_map(|it| [it.transfer.from, it.transfer.to]) {
-                    accounts.remove(&id);
-                }
-            }
-        }
-        if is_last {
-            return Ok(());
-        }
-        resolver.learn(&payments, saved.outcome());
-        log.follow(&mut resolver, Resolver::follow, session).await?;
-    }
 }

@@ -54,8 +54,10 @@ impl LogArgs {
             } else {
                 client.log(next, 0, *timeout).await?
             };
+            let shown = entries.iter().take_while(|entry| entry.position <= last);
+            session.learn_units(output, || shown.clone().map(entry_line).for_each(drop)).await;
             session.save_page(self.follow)?;
-            for entry in entries.iter().take_while(|entry| entry.position <= last) {
+            for entry in shown {
                 output.show(entry, entry_line(entry))?;
             }
             next.0 += entries.len() as u64;

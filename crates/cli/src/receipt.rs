@@ -51,7 +51,12 @@ impl Command {
                 let fetch = async |session: &Session| match session.client.receipt(id, session.timeout).await
                 {
                     Err(error) => Err(explain(error, &network).await?),
-                    Ok(saved) => Ok(saved),
+                    Ok(saved) => {
+                        session
+                            .learn_units(output, || saved.as_ref().map(|it| output::entry_line(&it.entry)))
+                            .await;
+                        Ok(saved)
+                    }
                 };
                 let saved = network.session(fetch).await?;
                 let missing = || format!("no entry for {sender} #{sequence} was found; it may still get one");
@@ -65,7 +70,14 @@ impl Command {
                         .context("the receipt is NOT verified")?;
                 let verified = match offline {
                     true => verify(receipt, &saved_light_client(&network.profile()?)?.context(NO_TRUST)?),
-                    false => network.session(async |session| verify_online(receipt, session).await).await,
+                    false => {
+                        let online = async |session: &Session| {
+                            let receipt = verify_online(receipt, session).await?;
+                            session.learn_units(output, || describe(&receipt)).await;
+                            Ok(receipt)
+                        };
+                        network.session(online).await
+                    }
                 };
                 verified.context("the receipt is NOT verified")?
             }

@@ -13,6 +13,9 @@ use crate::evidence;
 use crate::exit::NoStatus;
 use crate::profile::{NetworkArgs, Profile, explained};
 
+/// How often a service saves the trust and the verified position.
+const SAVE_GAP: Duration = Duration::from_secs(1);
+
 pub struct Session {
     pub client: Client,
     pub timeout: Duration,
@@ -131,6 +134,22 @@ impl Session {
                         && crate::output::has_reader() => {}
                 result => return result,
             }
+        }
+    }
+
+    /// Saves now and then, for a service. It returns once `stop` has, or trust has met a conflict.
+    pub async fn keep_saving(&self, stop: impl Future<Output = ()>) {
+        let save = async {
+            while self.stop_on_conflict().is_ok() {
+                if let Err(error) = self.save_progress() {
+                    tracing::warn!("cannot save the trust: {error:#}");
+                }
+                tokio::time::sleep(SAVE_GAP).await;
+            }
+        };
+        tokio::select! {
+            () = stop => {}
+            () = save => {}
         }
     }
 

@@ -9,6 +9,7 @@ use epochal_protocol::{
 };
 
 use crate::output::{Output, money};
+use crate::payee::Payee;
 use crate::profile::NetworkArgs;
 use crate::sending::SigningArgs;
 use crate::session::Session;
@@ -36,6 +37,22 @@ pub enum Command {
     },
     /// End a client's allowance, at once
     Revoke(Allowance),
+    /// As the bank's operator: cap what an account's own owner pays from it, as for an indirect participant
+    Cap {
+        #[arg(value_parser = AccountId::parse)]
+        account: AccountId,
+        /// The most in one transfer or hold, like 2.50 or 250minor
+        #[arg(long, value_name = "AMOUNT", required_unless_present = "none")]
+        per_payment: Option<Amount>,
+        /// The most in one business day, with open holds counted
+        #[arg(long, value_name = "AMOUNT", required_unless_present = "none")]
+        per_day: Option<Amount>,
+        /// Lift the caps
+        #[arg(long, conflicts_with_all = ["per_payment", "per_day"])]
+        none: bool,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
     /// As the bank's operator: name the client that may pay from any of the bank's accounts into its own
     SetTreasury {
         #[arg(required_unless_present = "none")]
@@ -73,8 +90,8 @@ pub enum Command {
         spender: ClientId,
         #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
         from: AccountId,
-        #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse, required_unless_present = "redemption")]
-        to: Option<AccountId>,
+        #[arg(long, value_name = "ACCOUNT|BIC", value_parser = Payee::parse, required_unless_present = "redemption")]
+        to: Option<Payee>,
         /// It is a redemption, and so has no payee
         #[arg(long, conflicts_with = "to")]
         redemption: bool,
@@ -131,6 +148,15 @@ impl Command {
                 allowance.set(Some(caps), output).await
             }
             Self::Revoke(allowance) => allowance.set(None, output).await,
+            Self::Cap { account, per_payment, per_day, signing, .. } => {
+                let (network, mut caps) = (&signing.network, None);
+                let client = network.session(async |session| session.account(account).await).await?.owner;
+                if let Some((each, daily)) = per_payment.zip(per_day) {
+                    let read = |amount| network.minor_units(account, amount);
+                    caps = Some(Caps { per_payment: read(each).await?, per_day: read(daily).await? });
+                }
+                signing.send(operator, Operation::SetAllowance { account, client, caps }, output).await
+            }
             Self::SetTreasury { client, signing, .. } => {
                 signing.send(operator, Operation::SetTreasury { client }, output).await
             }
@@ -144,9 +170,17 @@ impl Command {
             Self::LiftApproval { account, signing } => {
                 signing.send(operator, Operation::RequireApproval { account, rule: None }, output).await
             }
-            Self::Approve { spender, from, to, amount, reference, expires_in, signing, .. } => {
+            Self::Approve { spender, from, to, amount, reference, expires_in, mut signing, .. } => {
                 let amount = signing.network.minor_units(from, amount).await?;
-                let transfer = Transfer { from, to: to.unwrap_or(AccountId::REDEEMED), amount, reference };
+                let transfer = Transfer {
+                    from,
+                    to: to
+                        .unwrap_or(Payee::Account(AccountId::REDEEMED))
+                        .paid_from(from, &mut signing)
+                        .await?,
+                    amount,
+                    reference,
+                };
                 // Rounding down could turn an approval into its withdrawal.
                 let seconds =
                     expires_in.as_secs().max((!expires_in.is_zero()).into()).try_into().unwrap_or(u32::MAX);

@@ -29,6 +29,9 @@ pub struct Args {
     /// Only the lines before this date or time, such as a day's cut-off. The closing balance is as of then
     #[arg(long, value_name = "WHEN", value_parser = parse_time)]
     until: Option<Time>,
+    /// Only the lines of the business day with this date, like 2027-01-31
+    #[arg(long, value_name = "DATE", conflicts_with_all = ["since", "until", "from", "reference"])]
+    day: Option<epochal_protocol::Date>,
     /// The mark that ended an earlier statement. The statement then begins there
     #[arg(long, value_name = "MARK")]
     after: Option<Mark>,
@@ -64,7 +67,19 @@ impl Args {
         session @ Session { client, timeout, .. }: &Session,
         printer: &Printer,
     ) -> Result<()> {
-        let period = Period { after: self.after.unwrap_or_default(), since: self.since, until: self.until };
+        let (mut since, mut until) = (self.since, self.until);
+        if let Some(date) = self.day {
+            let (days, now) = client.business_days(*timeout).await?;
+            let day = days.period_of(date);
+            ensure!(
+                day.start <= now,
+                "the business day {date} has not begun; it is {}",
+                days.day_of(now).date
+            );
+            // The governors may yet move the end of a day that is not over.
+            (since, until) = (Some(day.start), Some(if day.end <= now { day.end } else { Time::NEVER }));
+        }
+        let period = Period { after: self.after.unwrap_or_default(), since, until };
         let mut period =
             client.proved_period(self.account, period, *timeout).await.map_err(|error| match error {
                 StatementError::NotCovered(why) => anyhow::Error::from(why),
@@ -75,7 +90,7 @@ impl Args {
             opening, closing, mark, lines, epoch, position, time: now, is_over: is_final, ..
         } = period;
         // CSV has no place to say that a closing balance is only that of the day so far.
-        ensure!(is_final || self.until.is_none() || !self.csv, NotCovered::NotOver);
+        ensure!(is_final || until.is_none() || !self.csv, NotCovered::NotOver);
 
         printer.heading()?;
         printer.total("opening", opening)?;
@@ -92,7 +107,7 @@ impl Args {
         if !output::has_reader() {
             return Ok(());
         }
-        let state = match self.until {
+        let state = match until {
             Some(_) if !is_final => format!(" The period is NOT over: the ledger's time is {}.", date(now)),
             _ => String::new(),
         };

@@ -309,8 +309,9 @@ fn governance(governance: &Governance) -> Vec<String> {
     let mut lines = vec![
         format!("rules       {}", output::rules(&governance.rules)),
         format!("next close  from {}", date(governance.next_roll_call)),
-        format!("day ends    {}", date(governance.rules.next_cutoff(epochal_client::now()))),
     ];
+    let day = governance.business_date.zip(governance.day_ends);
+    lines.extend(day.map(|(today, end)| format!("day ends    {}, with the date {today}", date(end))));
     if governance.term_seconds > 0 {
         lines.push(format!(
             "term        a leader stays for {} s, unless a validator objects",

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use epochal_client::{Client, Network, Options, SeenFile, now, trust_file};
+use epochal_client::{Client, Network, Options, SeenFile, now, through_outage, trust_file};
 use epochal_node::{Home, Renewal};
 use epochal_protocol::{Epoch, Hash, LightClient, Position, Time};
 use epochal_replica::Trust;
@@ -58,16 +58,12 @@ impl Command {
                 home.config()?;
                 let profile = network.profile()?;
                 let (endpoints, options) = (profile.endpoints()?, profile.options()?);
-                let renewal = match fetch(
-                    recent,
-                    home.epoch_in_question(),
-                    endpoints,
-                    options,
-                    network.timeout,
-                )
-                .await
-                {
-                    // Every node may have lost its trust, and then none runs.
+                let fetch = async {
+                    let found = Network::find_checkpoint(recent, &endpoints, &options).await?;
+                    follow(found, home.epoch_in_question(), endpoints, options, network.timeout).await
+                };
+                let renewal = match fetch.await {
+                    // Every node may have lost its trust, and then none runs. So the endpoints are not waited for.
                     Err(error)
                         if matches!(error.downcast_ref(), Some(epochal_client::Error::Unknown { .. })) =>
                     {
@@ -98,10 +94,9 @@ impl Command {
                     .context("say where to keep it, with --trust-file or --profile")?;
                 files::check_replaceable(&path, b"epochal trust ")?;
                 let old = trust_file::load(&path).ok();
-                let light_client =
-                    fetch(recent, None, profile.endpoints()?, profile.options()?, network.timeout)
-                        .await?
-                        .descendants;
+                let light_client = fetch(recent, profile.endpoints()?, profile.options()?, network.timeout)
+                    .await?
+                    .descendants;
                 let is_same =
                     old.as_ref().is_none_or(|old| old.latest().network == light_client.latest().network);
                 ensure!(is_same, "that checkpoint is of another network than {}", path.display());
@@ -128,24 +123,35 @@ fn epoch_at(client: &Client, position: Position, timeout: Duration, output: Outp
     Some(found.ok()?.first()?.epoch)
 }
 
-/// The checkpoint with this digest, its ancestors `since` that epoch that are not waived, and the trust that follows from it, up to date.
-///
-/// One that has expired is taken only if no endpoint has a later one, as after a long outage. Its period then runs from now.
+/// The checkpoint with this digest, and the trust that [follows](follow) from it. It waits for endpoints that do not answer.
 pub async fn fetch(
     digest: Hash,
+    endpoints: Vec<String>,
+    options: Options,
+    timeout: Duration,
+) -> Result<Renewal> {
+    let found = through_outage(timeout, || Network::find_checkpoint(digest, &endpoints, &options)).await?;
+    follow(found, None, endpoints, options, timeout).await
+}
+
+/// The checkpoint that was `found`, its ancestors `since` that epoch that are not waived, and the trust that follows from it, up to date.
+///
+/// One that has expired is taken only if no endpoint has a later one, as after a long outage. Its period then runs from now.
+async fn follow(
+    found: LightClient,
     since: Option<Epoch>,
     endpoints: Vec<String>,
     options: Options,
     timeout: Duration,
 ) -> Result<Renewal> {
-    let found = Network::find_checkpoint(digest, &endpoints, &options).await?;
-    let (epoch, expired) = (found.pinned().epoch(), found.check(now()).err());
+    let (digest, epoch, expired) =
+        (found.pinned().digest(), found.pinned().epoch(), found.check(now()).err());
     let renewed_at = if expired.is_some() { now() } else { Time(0) };
     let start = LightClient::renewed(found.pinned().clone(), renewed_at)?;
     let session = Session::from_trust(start, endpoints.clone(), options.clone(), timeout);
     let fetch = async {
         let client = &session.client;
-        client.refresh(timeout).await?;
+        session.refresh().await?;
         let chain_from = async |mut next: Epoch| {
             let mut chain = Vec::new();
             while next <= epoch {

@@ -1,11 +1,16 @@
 //! Amounts, references and times, as people write them on the command line.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use epochal_client::{Code, Error};
 use epochal_input::Amount;
 pub use epochal_input::{parse_reference, parse_time};
 use epochal_protocol::{Account, AccountId, Currency, CurrencyStatus, Entry, PaymentId, Position, Time};
+use futures_util::{StreamExt, stream};
 
+use crate::amounts::{self, Unit};
+use crate::output::Output;
 use crate::profile::NetworkArgs;
 use crate::session::Session;
 
@@ -24,17 +29,64 @@ impl NetworkArgs {
         if let Some(units) = amount.as_minor() {
             return Ok(units);
         }
-        let convert = async |session: &Session| {
+        let read = async |session: &Session| {
             let (proved, code) = session.payer(account).await?;
             anyhow::ensure!(proved.is_some() || amount.currency().is_some(), NAME_THE_CURRENCY);
-            let CurrencyStatus { currency, decimals, .. } = session.currency(code).await?;
-            amount.minor_units(currency, decimals).map_err(anyhow::Error::msg)
+            convert(amount, session.currency(code).await?, Unit::Of(account))
         };
-        self.session(convert).await.context("nothing was signed")
+        self.session(read).await.context("nothing was signed")
+    }
+
+    /// The same in a currency that is named.
+    pub async fn minor_units_in(&self, code: Currency, amount: Amount) -> Result<u64> {
+        if let Some(units) = amount.as_minor() {
+            return Ok(units);
+        }
+        let read =
+            async |session: &Session| convert(amount, session.currency(code).await?, Unit::Named(code));
+        self.session(read).await.context("nothing was signed")
     }
 }
 
+fn convert(amount: Amount, currency: CurrencyStatus, unit: Unit) -> Result<u64> {
+    let minor_units = amount.minor_units(currency.currency, currency.decimals).map_err(anyhow::Error::msg)?;
+    amounts::remember(unit, currency);
+    Ok(minor_units)
+}
+
+/// How long a text waits for each currency that it is to name.
+const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const LOOK_UPS_AT_ONCE: usize = 64;
+
 impl Session {
+    /// Reads the currencies of the amounts that `describe` writes, unless only JSON is printed. It gives up at the first failure,
+    /// since an amount is still true in minor units.
+    pub async fn learn_units<T>(&self, output: Output, describe: impl FnOnce() -> T) {
+        if output.json {
+            return;
+        }
+        let (client, timeout) = (&self.client, self.timeout.min(LOOK_UP_TIMEOUT));
+        let code_of = async |unit| match unit {
+            Unit::Of(id) => {
+                client.balance(id, timeout).await.map(|read| (unit, read.account.map(|it| it.currency)))
+            }
+            Unit::Named(code) => Ok((unit, Some(code))),
+        };
+        let mut codes =
+            stream::iter(amounts::lacking(describe)).map(code_of).buffer_unordered(LOOK_UPS_AT_ONCE);
+        while let Some(Ok((unit, code))) = codes.next().await {
+            let Some(code) = code else { continue };
+            let found = match amounts::known(Unit::Named(code)) {
+                None => client.currency(code, timeout).await,
+                known => Ok(known),
+            };
+            let Ok(found) = found else { return };
+            for unit in [unit, Unit::Named(code)] {
+                found.into_iter().for_each(|currency| amounts::remember(unit, currency));
+            }
+        }
+    }
+
     /// The entry at a position. It fails at once for one that the log has yet to reach.
     pub async fn entry(&self, position: Position) -> Result<Entry> {
         let head = self.client.balance(AccountId(0), self.timeout).await?.position;

@@ -78,7 +78,7 @@ impl Client {
     /// The client follows the committee: it also uses the endpoints that the ledger lists, unless its token is a plain one.
     pub fn new(network: Network, endpoints: Vec<String>, options: Options) -> Self {
         let follows_committee = !options.is_plain() && !endpoints.is_empty();
-        let pool = Arc::new(Pool::new(options));
+        let pool = Arc::new(Pool::new(options, network.routes()));
         let verifier = Arc::new(Verifier::new(network, pool.clone()));
         let submissions = Pipeline::new(verifier.clone(), pool.clone());
         let reads = Pipeline::new(verifier.clone(), pool.clone());
@@ -568,7 +568,7 @@ pub async fn status_with(
     request: GetStatusRequest,
     deadline: Duration,
 ) -> Result<StatusResponse, Error> {
-    let pool = Pool::new(options);
+    let pool = Pool::new(options, Arc::default());
     pool.set_endpoints(endpoints.into_iter().map(|url| Arc::new(Endpoint::new(url))).collect());
     ask_status(&pool, request, |_| true, deadline).await
 }

@@ -1,5 +1,5 @@
 //! The Rust SDK. It believes no validator: all that it returns as fact was verified under a [`Network`]'s
-//! trust. `docs/paying.md` is the guide.
+//! trust. `docs/pay/rust.md` is the guide.
 //!
 //! ```no_run
 //! # use std::time::Duration;
@@ -124,9 +124,9 @@ pub use {
     imported::{import_operation, imported_from, imported_sequence},
     key_book::VerifiedBook,
     notes::{AccountLimits, Allowance},
-    opening::{Profile, ProfileError, Session},
+    opening::{Profile, ProfileError, Session, through_outage},
     outbox::{Imported, OldFolders, Outbox, OutboxError, Pick, UsedTwice, reference_of},
-    period::{Period, ProvedPeriod, StatementError},
+    period::{Cut, Period, ProvedPeriod, StatementError},
     record_lock::{Locker, PerProcess, set_lock_timeout, set_locker},
     sealer::Sealer,
     sealing::{DecryptionKey, SealError, seal},

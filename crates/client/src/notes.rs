@@ -13,7 +13,7 @@ use epochal_protocol::notes::{self, Guard, HeaderPrefix, Key, ProfilePrefix, Que
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
     AccountId, ApprovalRule, BusinessDays, Caps, ClientId, DIRECTORY_RECORD, Epoch, Invalid, LedgerHead,
-    PaymentId, Position, RecordRange, Records, Request, Time, codec,
+    ListedCredential, MemberId, PaymentId, Position, PublicKey, RecordRange, Records, Request, Time, codec,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -41,7 +41,7 @@ pub struct AccountLimits {
     pub position: Position,
 }
 
-/// One client's right to pay from an account that it does not own.
+/// One client's right to pay from an account that it does not own, or the caps that the bank has put on the owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Allowance {
     /// The client.
@@ -92,32 +92,60 @@ impl Client {
     pub async fn queued(&self, account: AccountId, deadline: Duration) -> Result<Listing<Waiting>, Error> {
         let admitted_at = self.admit(deadline).await?;
         let Bank { owner, profile, head, .. } = self.bank_of(account, deadline).await?;
-        let table = self.table(profile.segments(notes::WAITING_TABLE), deadline).await?;
-        let queued = notes::find::<_, Queued>(&table, head.time, |key, expires| match key {
-            Key::Queued(position) => Some((position, expires)),
-            _ => None,
-        });
-        let of_owner = queued.map_err(unreadable)?.into_iter().filter(|(_, note)| note.owner == owner);
-        let expiries = BTreeMap::from_iter(of_owner.map(|(key, _)| key));
-        let positions = Vec::from_iter(expiries.keys().copied());
-        let mut entries =
-            stream::iter(positions).map(|position| self.log(position, 1, deadline)).buffered(READS_AT_ONCE);
         let mut queue = Resolver::default();
-        while let Some(page) = entries.try_next().await? {
-            queue.follow(&page[0]);
-            queue.set_expiry(page[0].position, expiries[&page[0].position]);
-        }
+        self.read_queue(&profile, head.time, |note| note.owner == owner, &mut queue, deadline).await?;
         let items =
             queue.waiting().filter(|waiting| waiting.payment.transfer.from == account).copied().collect();
         self.release(admitted_at, Ok(Listing { items, epoch: head.epoch, position: head.position }))
     }
 
-    /// When the network's business days end, with proof, and a time that the ledger has reached. It takes a credential that may
-    /// read the whole log.
+    /// A resolver that has every bank's queued payments, from the state. Give it the entries after the position that comes with it.
+    pub async fn whole_queue(&self, deadline: Duration) -> Result<(Resolver, Position), Error> {
+        let admitted_at = self.admit(deadline).await?;
+        let ((header, head), mut queue) = (self.header(deadline).await?, Resolver::default());
+        let profiles = Vec::from_iter((0..).map_while(|member| header.profile_of(MemberId(member))));
+        let mut profiles =
+            stream::iter(profiles).map(|it| self.records(it, deadline)).buffered(READS_AT_ONCE);
+        while let Some((records, _)) = profiles.try_next().await? {
+            let profile = notes::gather(&records).map_err(unreadable)?;
+            self.read_queue(&profile, head.time, |_| true, &mut queue, deadline).await?;
+        }
+        self.release(admitted_at, Ok((queue, head.position)))
+    }
+
+    /// Adds those of one bank's queued payments that are wanted and have not expired by `now`.
+    async fn read_queue(
+        &self,
+        profile: &ProfilePrefix,
+        now: Time,
+        is_wanted: impl Fn(&Queued) -> bool,
+        queue: &mut Resolver,
+        deadline: Duration,
+    ) -> Result<(), Error> {
+        let table = self.table(profile.segments(notes::WAITING_TABLE), deadline).await?;
+        let queued = notes::find::<_, Queued>(&table, now, |key, expires| match key {
+            Key::Queued(position) => Some((position, expires)),
+            _ => None,
+        });
+        let wanted = queued.map_err(unreadable)?.into_iter().filter(|(_, note)| is_wanted(note));
+        let expiries = BTreeMap::from_iter(wanted.map(|(key, _)| key));
+        let positions = Vec::from_iter(expiries.keys().copied());
+        let mut entries =
+            stream::iter(positions).map(|position| self.log(position, 1, deadline)).buffered(READS_AT_ONCE);
+        while let Some(page) = entries.try_next().await? {
+            queue.follow(&page[0]);
+            queue.set_expiry(page[0].position, expiries[&page[0].position]);
+        }
+        Ok(())
+    }
+
+    /// When the network's business days end, with proof, and a time that the ledger has reached. The date that it gives any moment up
+    /// to that time is final, but the governors may yet move a later cut-off. It takes a credential that may read the whole log.
     pub async fn business_days(&self, deadline: Duration) -> Result<(BusinessDays, Time), Error> {
         let admitted_at = self.admit(deadline).await?;
         let (header, head) = self.header(deadline).await?;
-        self.release(admitted_at, Ok((header.business_days(), head.time)))
+        let changes = self.scheme(deadline).await?.cutoffs;
+        self.release(admitted_at, Ok((header.business_days(changes), head.time)))
     }
 
     /// The request that has the reason code and sealed details of a line of a feed or a statement. For a netted payment, that is
@@ -139,21 +167,54 @@ impl Client {
         self.release(admitted_at, Ok(waived))
     }
 
+    /// The credentials that a member has listed on the ledger, with proof. Some may have expired.
+    pub async fn credentials_of(
+        &self,
+        member: MemberId,
+        deadline: Duration,
+    ) -> Result<Vec<ListedCredential>, Error> {
+        let admitted_at = self.admit(deadline).await?;
+        let profile = self.profile_of(&self.header(deadline).await?.0, member, deadline).await?;
+        self.release(admitted_at, Ok(profile.credentials))
+    }
+
+    /// The keys of the last 4,096 credentials that a member has revoked since protocol version 3, with proof. It may have listed
+    /// some of them again.
+    pub async fn revocations_of(
+        &self,
+        member: MemberId,
+        deadline: Duration,
+    ) -> Result<Vec<PublicKey>, Error> {
+        let admitted_at = self.admit(deadline).await?;
+        let profile = self.profile_of(&self.header(deadline).await?.0, member, deadline).await?;
+        let keys = self.table(vec![profile.revocations()], deadline).await?;
+        self.release(admitted_at, Ok(keys.into_iter().map(PublicKey).collect()))
+    }
+
     async fn bank_of(&self, account: AccountId, deadline: Duration) -> Result<Bank, Error> {
         let found = self.balance(account, deadline).await?.account;
         let owner = found.ok_or_else(|| Error::Usage(format!("there is no account {account}")))?.owner;
         let member = self.member_of(owner, deadline).await?;
         let (header, head) = self.header(deadline).await?;
-        let profile = match header.profile_of(member) {
-            Some(addresses) => {
-                notes::gather(&self.records(addresses, deadline).await?.0).map_err(unreadable)?
-            }
-            None => ProfilePrefix::default(),
-        };
-        Ok(Bank { owner, profile, cutoff: header.cutoff, head })
+        Ok(Bank {
+            owner,
+            profile: self.profile_of(&header, member, deadline).await?,
+            cutoff: header.cutoff,
+            head,
+        })
     }
 
-    async fn header(&self, deadline: Duration) -> Result<(HeaderPrefix, LedgerHead), Error> {
+    async fn profile_of(
+        &self,
+        header: &HeaderPrefix,
+        member: MemberId,
+        deadline: Duration,
+    ) -> Result<ProfilePrefix, Error> {
+        let Some(addresses) = header.profile_of(member) else { return Ok(ProfilePrefix::default()) };
+        notes::gather(&self.records(addresses, deadline).await?.0).map_err(unreadable)
+    }
+
+    pub(crate) async fn header(&self, deadline: Duration) -> Result<(HeaderPrefix, LedgerHead), Error> {
         let (records, head) = self.records(0..DIRECTORY_RECORD, deadline).await?;
         Ok((notes::gather(&records).map_err(unreadable)?, head))
     }

@@ -88,11 +88,15 @@ pub struct ProvedPeriod {
     kept: Option<Vec<Line>>,
 }
 
-/// A proved point in an account's history, and its balance there.
-#[derive(Clone, Copy)]
-struct Cut {
-    mark: Mark,
-    balance: u64,
+/// A proved point in an account's history, and how the account stood there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cut {
+    /// The point.
+    pub mark: Mark,
+    /// The balance.
+    pub balance: u64,
+    /// What was on hold besides.
+    pub held: u64,
 }
 
 /// What the lines so far add up to. Its mark counts them from the start of the reading.
@@ -146,7 +150,7 @@ impl Client {
         since: Mark,
         deadline: Duration,
     ) -> Result<AccountStatement, StatementError> {
-        self.prove_period(id, Period { after: since, ..Period::default() }, usize::MAX, deadline)
+        self.proved_pages(id, Period { after: since, ..Period::default() }, usize::MAX, deadline)
             .await?
             .whole()
             .await
@@ -161,10 +165,11 @@ impl Client {
         period: Period,
         deadline: Duration,
     ) -> Result<ProvedPeriod, StatementError> {
-        self.prove_period(id, period, PAGE_LINES, deadline).await
+        self.proved_pages(id, period, PAGE_LINES, deadline).await
     }
 
-    async fn prove_period(
+    /// The same in pages that end with the entry which brings them to so many lines. Those are the same in every reading.
+    pub async fn proved_pages(
         &self,
         id: AccountId,
         mut period: Period,
@@ -184,9 +189,49 @@ impl Client {
         // Whatever fails on the short way, the long way either avoids or meets too.
         let short = reader.start_by_feed(period, position).await.ok().flatten();
         let start = short.unwrap_or(Start { mark: period.after, entries: None });
-        let folded = reader.at_any_endpoint(|reader| reader.fold(start, period, position, page_lines)).await;
-        let Fold { before, mut cuts, mut end, total, last, kept, .. } = self.release(admitted_at, folded)?;
+        self.release(admitted_at, reader.prove(start, period, (epoch, position, time), page_lines).await)
+    }
 
+    /// The lines between two cuts that were proved earlier, which needs no line after them. `time` becomes the period's.
+    pub async fn proved_between(
+        &self,
+        id: AccountId,
+        [first, mut last]: [Cut; 2],
+        time: Time,
+        page_lines: usize,
+        deadline: Duration,
+    ) -> Result<ProvedPeriod, StatementError> {
+        // A cut may lie anywhere between two lines, so two with no line between them come in either order.
+        last.mark.position = last.mark.position.max(first.mark.position);
+        let admitted_at = self.admit(deadline).await?;
+        let (reading, _) = self.read(id, last.mark.position, deadline).await?;
+        let account = reading.account.ok_or(StatementError::UnknownAccount(id))?;
+        let account =
+            Account { balance: last.balance, held: last.held, postings: last.mark.postings, ..account };
+        let reader = Reader { client: self.clone(), id, account, deadline };
+        let (start, end) =
+            (Start { mark: first.mark, entries: None }, (reading.epoch, last.mark.position, time));
+        let proved =
+            self.release(admitted_at, reader.prove(start, Period::default(), end, page_lines).await)?;
+        if (proved.opening, proved.opening_held) != (first.balance, first.held) {
+            return Err(UNBALANCED.into());
+        }
+        Ok(ProvedPeriod { is_over: true, ..proved })
+    }
+}
+
+impl Reader {
+    /// Proves a period by the lines from a start until the account's record, which is as of this epoch and position.
+    async fn prove(
+        self,
+        start: Start,
+        period: Period,
+        (epoch, position, time): (Epoch, Position, Time),
+        page_lines: usize,
+    ) -> Result<ProvedPeriod, StatementError> {
+        let Fold { before, mut cuts, mut end, total, last, kept, .. } =
+            self.at_any_endpoint(|reader| reader.fold(start, period, position, page_lines)).await?;
+        let account = self.account;
         end.mark.position = last.unwrap_or(position);
         let back = |now: u64, change: i128| u64::try_from(i128::from(now) - change).or(Err(UNBALANCED));
         let cut = |tally: Tally| -> Result<Cut, Invalid> {
@@ -195,13 +240,14 @@ impl Client {
             Ok(Cut {
                 mark: Mark { postings, ..tally.mark },
                 balance: back(account.balance, total.change - tally.change)?,
+                held: back(account.held, total.held - tally.held)?,
             })
         };
         let (first, last) = (cut(before)?, cut(end)?);
         cuts.insert(0, before);
         Ok(ProvedPeriod {
             opening: first.balance,
-            opening_held: back(account.held, total.held - before.held)?,
+            opening_held: first.held,
             closing: last.balance,
             start: first.mark,
             mark: last.mark,
@@ -210,7 +256,7 @@ impl Client {
             epoch,
             position,
             is_over: period.until.is_some(),
-            reader,
+            reader: self,
             cuts: cuts.into_iter().chain([end]).map(cut).collect::<Result<_, _>>()?,
             kept: Some(kept),
         })
@@ -218,6 +264,11 @@ impl Client {
 }
 
 impl ProvedPeriod {
+    /// Where the next page begins, and where each that is left ends.
+    pub fn cuts(&self) -> Vec<Cut> {
+        self.cuts.iter().copied().collect()
+    }
+
     /// The next lines, as a statement of their own, or `None` after the last. A period without lines has one empty page.
     pub async fn next_page(&mut self) -> Result<Option<AccountStatement>, StatementError> {
         let (Some(&start), Some(&end)) = (self.cuts.front(), self.cuts.get(1)) else { return Ok(None) };

@@ -1,4 +1,4 @@
-//! Seals a payment's details to the two banks and the overseer, and opens them. `docs/formats.md` has the scheme.
+//! Seals a payment's details to the two banks and the overseer, and opens them. `docs/reference/formats.md` has the scheme.
 
 pub mod cipher;
 pub mod markup;
@@ -240,6 +240,7 @@ pub mod tests {
         let overseer =
             Overseer { name: "O".into(), credentials: Vec::new(), encryption_key: key(OVERSEER).public() };
         MemberDirectory {
+            scheme: Default::default(),
             overseer: Some(overseer),
             members: [0, 1, 2].map(listing).into(),
             removed: Vec::new(),

@@ -13,7 +13,8 @@ pub trait ExternalKey: std::fmt::Debug + Send + Sync {
     /// The public half.
     fn public(&self) -> PublicKey;
 
-    /// Signs exactly these bytes with plain Ed25519 (RFC 8032), or says why it cannot. It may block.
+    /// Signs exactly these bytes with plain Ed25519 (RFC 8032), or says why it cannot. It may block. An
+    /// [`Outbox`](crate::Outbox) calls it on a thread of its own, and waits no longer than its call's timeout.
     ///
     /// The same bytes must always get the same signature. Log none: that for the purpose `outbox` is a secret.
     fn sign(&self, message: &[u8]) -> Result<Signature, String>;

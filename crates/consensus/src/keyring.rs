@@ -265,10 +265,11 @@ impl Keyring {
     /// Encodes the keyring, secrets included, into a buffer that is wiped when dropped.
     ///
     /// It masks the keys only from the protocol version that the release before cannot run, so a rollback works until then.
+    /// The standby key is always masked, since it signs a report that may count under a later version than this keyring knows.
     pub fn encode(&self) -> Zeroizing<Vec<u8>> {
         let masks = self.checkpoint.checkpoint.next_version >= ENDORSED_FROM_VERSION;
-        let secrets =
-            Vec::from_iter(self.secrets().map(|secret| if masks { secret.masked() } else { secret.clone() }));
+        let keys = self.keys.iter().map(|key| if masks { key.secret.masked() } else { key.secret.clone() });
+        let secrets = Vec::from_iter(keys.chain(self.standby.iter().map(|standby| standby.secret.masked())));
         let public: Vec<_> =
             self.keys.iter().map(|key| (key.offered_for, &key.answer, key.retired_by)).collect();
         let forms = Vec::from_iter(secrets.iter().map(StoredForm::of));

@@ -8,8 +8,8 @@
 //! checkpoint counts as a certified `last` block of view 0.
 //!
 //! 1. **Vote** for a block only if it is in your view and you have not timed out there; it and its
-//!    ancestors are valid and on your disk; its justify certifies one of those ancestors; and it descends
-//!    from the last block that you voted for in this view, which was not `last`.
+//!    ancestors are valid and on your disk; and its justify certifies one of those ancestors. If you have voted in this view,
+//!    your last vote was not for a `last` block, and the block descends from that one or has a justify that ranks no lower.
 //! 2. **A view's first block** has its justify's block as parent. That justify is the QC on the `last`
 //!    block of the view before, or ranks no lower than any timeout in a timeout certificate (TC) of the
 //!    view before. Vote only for such a block and its descendants.
@@ -28,9 +28,10 @@
 //!
 //! # Why a commit is final
 //!
-//! Any two quorums share an honest validator. By rule 1 the blocks that it votes for in one view form a chain,
-//! so all QCs of a view are on one branch. A `last` QC is its view's highest, because its honest voters vote for
-//! nothing after it.
+//! All QCs of a view are on one branch. Otherwise take rival certified blocks A and B, with B no lower than A and as low as
+//! can be. Their quorums share an honest validator. By rule 1 its votes rise in height, so it voted for A first, and later left
+//! A's branch, at a block no higher than B. That block's justify certifies a rival of A that is no lower than A, and lower than B,
+//! which we ruled out. A `last` QC is its view's highest, because its honest voters vote for nothing after it.
 //!
 //! Let block B of view v have a commit certificate. Its honest signers held B's QC before they timed out in v or
 //! in any later view, so every TC of those views has a timeout that reports B's QC or a higher one. We claim that

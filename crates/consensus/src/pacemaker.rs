@@ -111,6 +111,11 @@ impl Pacemaker {
         self.timeouts = self.timeouts.split_off(&view);
     }
 
+    /// When the stall timer last began.
+    pub fn progressed(&self) -> Time {
+        self.progressed
+    }
+
     /// Starts the view's timers again, as if it had only now been entered.
     pub fn restart(&mut self, now: Time) {
         (self.entered, self.progressed) = (now, now);

@@ -81,7 +81,17 @@ pub(crate) struct LastSigned {
     pub proposal: Option<Rank>,
     /// Its share is made again whenever it is sent.
     pub timeout: Option<BareTimeout>,
+    /// The digest that was signed, or [`Self::UNSIGNED_CLOSE`].
     pub checkpoint: Option<Hash>,
+}
+
+impl LastSigned {
+    /// A newcomer has opened the next epoch's first term. It has signed no checkpoint, so this lends none any trust.
+    pub const UNSIGNED_CLOSE: Hash = Hash::ZERO;
+
+    pub fn signed_checkpoint(&self) -> Option<Hash> {
+        self.checkpoint.filter(|digest| *digest != Self::UNSIGNED_CLOSE)
+    }
 }
 
 impl SigningRecord {
@@ -144,7 +154,7 @@ impl SigningRecord {
 
     /// The digest of the checkpoint that was signed to end that epoch, if one was.
     pub fn signed_checkpoint(&self) -> Option<Hash> {
-        self.last_signed.checkpoint
+        self.last_signed.signed_checkpoint()
     }
 }
 

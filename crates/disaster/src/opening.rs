@@ -11,7 +11,8 @@ use epochal_ledger::{
     Damage, Genesis, GenesisClient, GenesisCurrency, Imbalance, InheritedTags, Ledger, MemberStatus, Rules,
 };
 use epochal_protocol::{
-    Account, AccountId, ClientId, Currency, Freeze, Hash, MemberId, NetworkId, Position, PublicKey, Stake,
+    Account, AccountId, ClientId, Currency, Cutoff, Freeze, Hash, LargestAmount, MemberId, NetworkId,
+    Position, PublicKey, Stake,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,15 @@ pub struct Opening {
     /// The idempotency keys that are used up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tags: Option<InheritedTags>,
+    /// The cut-off of the day after the old log's last, if the governors have set one. The last day's own may be an exception.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cutoff: Option<Cutoff>,
+    /// The scheme's time limit, in seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_limit: Option<u32>,
+    /// The scheme's largest amounts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub largest_amounts: Vec<LargestAmount>,
 }
 
 /// An old member that founds the new network.
@@ -171,7 +181,13 @@ impl Export {
 
         let (head, known) = (ledger.tip().ledger_head, ledger.currencies().iter());
         let min_stake = heirs.iter().map(|heir| heir.stake).fold(ledger.rules().min_stake, Stake::min);
+        let scheme = ledger.scheme();
+        let days = ledger.rules().business_days(scheme.cutoffs.clone());
+        let next_day = days.day_of(head.time).date.next();
         Ok(Opening {
+            cutoff: days.changes.iter().any(|it| it.from <= next_day).then(|| days.cutoff_on(next_day)),
+            time_limit: scheme.time_limit,
+            largest_amounts: scheme.largest_amounts.clone(),
             format: Opening::FORMAT,
             network: self.network,
             position: head.position,
@@ -205,7 +221,8 @@ impl Opening {
     /// The format that this release writes. It also reads format 1, which has the slots of its tags here and not in a file.
     pub const FORMAT: u32 = 2;
 
-    /// Gives a genesis these rules, clients, currencies and tags. It must have these founders, and no clients yet.
+    /// Gives a genesis these rules, limits, clients, currencies and tags, and this cut-off unless it has one. It must have these
+    /// founders, and no clients yet.
     pub fn fill(self, genesis: &mut Genesis) -> Result<(), BadOpening> {
         self.check_founders(genesis)?;
         if !genesis.clients.is_empty() {
@@ -215,6 +232,9 @@ impl Opening {
         }
         (genesis.rules, genesis.clients, genesis.currencies) = (self.rules, self.clients, self.currencies);
         (genesis.tags, genesis.predecessor) = (self.tags, Some(self.network));
+        let directory = &mut genesis.directory;
+        (directory.time_limit, directory.largest_amounts) = (self.time_limit, self.largest_amounts);
+        directory.cutoff = directory.cutoff.take().or(self.cutoff);
         Ok(())
     }
 
@@ -228,7 +248,7 @@ impl Opening {
         Err(BadOpening::Mismatch(format!("its founders must be, in this order, {wanted}")))
     }
 
-    /// Fails unless this genesis has these rules, founders, clients, currencies and tags, and its money adds up to each old supply.
+    /// Fails unless this genesis has these rules, limits, founders, clients, currencies and tags, and its money adds up to each old supply.
     /// `balances` are the sums of its opening accounts, in any grouping.
     pub fn check(
         &self,
@@ -238,6 +258,11 @@ impl Opening {
         self.check_founders(genesis)?;
         for (is_same, what) in [
             (genesis.rules == self.rules, "it has other rules"),
+            (
+                genesis.directory.time_limit == self.time_limit
+                    && genesis.directory.largest_amounts == self.largest_amounts,
+                "it has other limits on payments between banks",
+            ),
             (genesis.clients == self.clients, "it has other clients, or other keys for them"),
             (genesis.currencies == self.currencies, "it has other currencies or issuers"),
             (genesis.tags == self.tags, "it has other idempotency keys"),
@@ -290,7 +315,7 @@ fn heirs(founders: &[MemberId], members: &[MemberStatus]) -> Result<Vec<Heir>, B
 }
 
 /// A genesis cannot freeze a member, so the governors' freeze is put on each of its accounts. Nor can it ask for a second
-/// key, so an account that needed one pays nothing until its bank has set the rule again.
+/// key, or hold caps, so an account that had either pays nothing until its bank has set that again.
 fn carry_over(
     ledger: &mut Ledger,
     id: AccountId,
@@ -300,7 +325,7 @@ fn carry_over(
     let (member, _) = ledger.client(old.owner)?.expect("only a client can own an account");
     let (by_bank, by_governors) = (old.frozen, members[member.0 as usize].frozen);
     let frozen = Freeze {
-        debits: by_bank.debits || by_governors.debits || old.needs_approval,
+        debits: by_bank.debits || by_governors.debits || old.needs_approval || old.is_capped,
         credits: by_bank.credits || by_governors.credits,
     };
     let account = Account {

@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::cosigning::{self, Answer, Pairing, Request};
 use epochal_consensus::{Keyring, Safety};
 use epochal_protocol::{
-    Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, Endorsement, Entry, Epoch, Hash, Invalid,
-    KeyOffer, NetworkId, Position, PublicKey, Qc, QuorumSignature, SecretKey, SeededRng, Signature,
-    SignedMessage, SigningDomain, Time, VotingKey,
+    Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, ENDORSED_FROM_VERSION, Endorsement, Entry,
+    Epoch, Hash, Invalid, KeyOffer, NetworkId, Position, PublicKey, Qc, QuorumSignature, SecretKey,
+    SeededRng, Signature, SignedMessage, SigningDomain, Time, VotingKey,
 };
 use epochal_storage::{Lane, Recovered, Store, Task, TaskResult};
 
@@ -221,8 +221,11 @@ pub fn stand_down(
             report.earlier = read_closes(store, &report.entries, report.checkpoint.checkpoint.epoch())?;
         }
     }
-    let voucher =
-        endorsement.map(|it| Voucher::Cosigner(it, standby.sign_report(report.network(), report.digest())));
+    // An endorsement is public and never expires, and a key that is seated under an earlier version is stored without its mask.
+    let stays_masked = report.checkpoint.checkpoint.next_version >= ENDORSED_FROM_VERSION;
+    let voucher = endorsement
+        .filter(|_| stays_masked)
+        .map(|it| Voucher::Cosigner(it, standby.sign_report(report.network(), report.digest())));
     Ok(SignedReport { voucher, ..report.sign(node_key) })
 }
 

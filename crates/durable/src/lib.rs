@@ -5,10 +5,12 @@
 
 #![warn(missing_docs)]
 
-use std::fs::{DirBuilder, File};
+use std::fs::{DirBuilder, File, Metadata};
 use std::io::{Result, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+
+use rustix::process::{getegid, geteuid};
 
 /// The folder that holds a file, even if the path is a bare name.
 pub fn folder_of(path: &Path) -> &Path {
@@ -36,6 +38,19 @@ pub fn create_private_folder(path: &Path) -> Result<()> {
     sync_folder_of(path)
 }
 
+/// Whether a secret's file is open to no user but this one.
+///
+/// Kubernetes opens a volume to a group at each mount, and a mounted secret's mode cannot be changed. A group that has the user's
+/// own number is by convention that user's alone. Root's is not.
+pub fn is_private(file: &Metadata) -> bool {
+    is_private_to(file.mode(), file.gid(), (geteuid().as_raw(), getegid().as_raw()))
+}
+
+fn is_private_to(mode: u32, group: u32, (user, own_group): (u32, u32)) -> bool {
+    let is_own_group = group == own_group && group == user && user != 0;
+    mode & if is_own_group { 0o007 } else { 0o077 } == 0
+}
+
 fn create_with_mode(path: &Path, mode: u32, content: &[u8]) -> Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
     let written = file.write_all(content).and_then(|()| file.sync_all()).and_then(|()| sync_folder_of(path));
@@ -47,7 +62,7 @@ fn create_with_mode(path: &Path, mode: u32, content: &[u8]) -> Result<()> {
 mod tests {
     use std::fs;
     use std::io::ErrorKind;
-    use std::os::unix::fs::{MetadataExt, symlink};
+    use std::os::unix::fs::symlink;
 
     use super::*;
 
@@ -63,6 +78,16 @@ mod tests {
         assert_eq!(fs::read(&key).unwrap(), b"first");
         assert_eq!(fs::metadata(&key).unwrap().mode() & 0o077, 0);
         assert!(!elsewhere.exists());
+    }
+
+    #[test]
+    fn a_key_may_be_open_to_the_users_own_group_and_to_no_other() {
+        assert!(is_private_to(0o660, 10001, (10001, 10001)));
+        for (mode, group, user) in
+            [(0o644, 7, (7, 7)), (0o640, 100, (7, 100)), (0o640, 7, (7, 100)), (0o640, 0, (0, 0))]
+        {
+            assert!(!is_private_to(mode, group, user), "{mode:o} {group} {user:?}");
+        }
     }
 
     #[test]

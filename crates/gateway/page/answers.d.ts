@@ -44,6 +44,7 @@ export interface Part<T> {
 }
 
 export interface Overview {
+  bank: { name: string | null; bic: string | null; signed_off: boolean };
   caller: string;
   position: number | null;
   positions: Position[];
@@ -62,11 +63,33 @@ export interface Flows {
   is_complete: boolean;
   /** When the business day began, in seconds since 1970. */
   since: number;
+  /** The business day. Its zone is now `offset` seconds ahead of UTC. */
+  day: { date: string; cutoff: string; zone: string; offset: number };
   slot_seconds: number;
   currencies: Record<
     string,
-    { received: string; sent: string; net: string; payments: number; slots: Slot[] } | undefined
+    | { received: string; sent: string; net: string; funded: string; payments: number; slots: Slot[] }
+    | undefined
   >;
+}
+
+/** A line of a statement, as the JSON API gives it. */
+export interface Line {
+  id: string;
+  time: string;
+  kind: string;
+  from?: string;
+  to?: string;
+  reference?: string;
+  amount: string;
+  change: string;
+  balance: string;
+  currency: string;
+}
+
+export interface Statement {
+  day?: { pages: number };
+  lines: Line[];
 }
 
 export interface Found {

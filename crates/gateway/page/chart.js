@@ -1,7 +1,7 @@
 // Draws a day's flows: what came in above the axis, what went out below it, and their running difference.
 // Amounts become floating-point numbers here only to be turned into pixels.
 
-import { money } from "./tables.js";
+import { inZone, money } from "./tables.js";
 
 /** @import { Slot } from "./answers.js" */
 
@@ -18,7 +18,7 @@ const shape = (tag, attributes, ...children) => {
 };
 
 /** @param {number} seconds */
-const hour = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-GB", { timeStyle: "short" });
+const hour = (seconds) => inZone(seconds * 1000, { timeStyle: "short" });
 
 /**
  * A round step that cuts a range into about four.

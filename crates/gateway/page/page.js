@@ -1,9 +1,10 @@
 // Signs in, asks the gateway, and puts its answers in the page.
 
 import { chart } from "./chart.js";
-import { ACCOUNTS, clock, FOUND, LIMITS, limitsOf, make, money, table, WAITING } from "./tables.js";
+import { saveAccounts, saveLines, saveRows } from "./export.js";
+import { ACCOUNTS, clock, FOUND, LIMITS, limitsOf, make, money, table, useZone, WAITING } from "./tables.js";
 
-/** @import { Flows, Found, Overview, Part, Position } from "./answers.js" */
+/** @import { Flows, Found, Line, Overview, Part, Position, Row, Statement } from "./answers.js" */
 
 const REFRESH_MILLISECONDS = 5000;
 const TIMEOUT_MILLISECONDS = 30000;
@@ -14,6 +15,8 @@ let chosen = "";
 let latest;
 /** Only the answer to the last search is shown. */
 let searches = 0;
+/** @type {Row[]} */
+let found = [];
 
 /** @param {string} id */
 const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -124,6 +127,7 @@ function draw() {
       figure("Received", money(day.received), "received"),
       figure("Sent", money(day.sent), "sent"),
       figure("Net", money(day.net), "net"),
+      ...(Number(day.funded) ? [figure("Top-ups less withdrawals", money(day.funded))] : []),
     );
     const times = { since: flows.since, now: Date.now() / 1000, slot: flows.slot_seconds };
     show("chart", ...chart(part("chart").getBoundingClientRect(), day.slots, times));
@@ -147,7 +151,19 @@ async function refresh() {
     latest = { overview, flows };
     const proved =
       overview.position === null ? "no accounts" : `proved at position ${money(String(overview.position))}`;
-    show("as-of", `${overview.caller} · ${clock(new Date().toISOString())} · ${proved}`);
+    const [{ name, bic, signed_off }, { date, cutoff, zone, offset }] = [overview.bank, flows.day];
+    useZone(zone, offset);
+    show(
+      "bank",
+      [name ?? "Treasury", bic].filter(Boolean).join(" · "),
+      ...(signed_off ? [" ", make("span", "tag bad", "signed off")] : []),
+    );
+    const day = `business day ${date}, until ${cutoff}`;
+    show("as-of", `${overview.caller} · ${clock(new Date().toISOString())} ${zone} · ${day} · ${proved}`);
+    const [account, asked] = ["account", "day"].map((id) => /** @type {HTMLInputElement} */ (part(id)));
+    if (account && asked && !asked.max)
+      [account.value, asked.value] = [overview.accounts.rows[0]?.account ?? "", date];
+    asked?.setAttribute("max", date);
     part("books").hidden = false;
     warn("");
     draw();
@@ -169,12 +185,14 @@ async function refresh() {
 async function search() {
   const [text, turn] = [typed("text"), ++searches];
   part("results").hidden = !text;
+  found = [];
   show("found");
   show("found-note", "searching…");
   if (!text) return;
   try {
     const { rows, is_complete } = /** @type {Found} */ (await ask(`search?${new URLSearchParams({ text })}`));
     if (turn !== searches) return;
+    found = rows;
     show("found", ...table(FOUND, rows));
     show(
       "found-note",
@@ -185,6 +203,47 @@ async function search() {
   }
 }
 
+/** Saves every page of a day that has ended, or the present day so far. */
+async function saveStatement() {
+  const [account, day] = [typed("account"), typed("day")];
+  const isToday = day === latest?.flows.day.date;
+  const since = new Date(1000 * (latest?.flows.since ?? 0)).toISOString();
+  /** @type {Line[][]} */
+  const pages = [];
+  try {
+    for (let count = 1; pages.length < count;) {
+      show("statement-note", `reading page ${pages.length + 1}…`);
+      const query = new URLSearchParams(isToday ? { since } : { day, page: String(pages.length + 1) });
+      const path = `../v1/accounts/${encodeURIComponent(account)}/statement?${query}`;
+      const page = /** @type {Statement} */ (await ask(path));
+      pages.push(page.lines);
+      count = page.day?.pages ?? 1;
+    }
+    saveLines(`${account}-${day}${isToday ? "-so-far" : ""}`, pages.flat());
+    show("statement-note", `${money(String(pages.flat().length))} lines`);
+  } catch (error) {
+    show("statement-note", `not saved: ${cause(error)}`);
+  }
+}
+
+/**
+ * A file of a list that is cut short says so in its name.
+ * @type {(name: string, list: Part<unknown>) => string}
+ */
+const fileName = (name, { count, rows }) =>
+  (count ?? 0) > rows.length ? `${name}-first-${rows.length}-of-${count}` : name;
+
+part("statement").onsubmit = (event) => {
+  event.preventDefault();
+  saveStatement();
+};
+part("save-found").onclick = () => saveRows("found", found);
+part("save-accounts").onclick = () =>
+  latest && saveAccounts(fileName("accounts", latest.overview.accounts), latest.overview.accounts.rows);
+for (const name of /** @type {const} */ (["holds", "queued"])) {
+  part(`save-${name}`).onclick = () =>
+    latest && saveRows(fileName(name, latest.overview[name]), latest.overview[name].rows);
+}
 part("sign-in").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", typed("token"));

@@ -43,6 +43,8 @@ writeFileSync(
 const offer = receipt(
   `hold --from 10 --to 2 --amount 19.99 --expires-in 2h --reference ${UETR} --details payment.xml ${theirs}`,
 );
+writeFileSync("formula.txt", '=HYPERLINK("x",1)');
+run("message --from 7 --to 7 --details formula.txt");
 run("queue add --from 4 --to 10 --amount 100000.00");
 run("limit allow 5 --client 2 --per-payment 100.00 --per-day 150.00");
 run("transfer --from 5 --to 10 --amount 90.00 --as 2 --key service.key");
@@ -57,9 +59,8 @@ afterEach(() => assert.deepEqual(errors.splice(0), []));
 
 /** @type {(token: string, options?: BrowserContextOptions) => Promise<Page>} */
 const signIn = async (token, options = {}) => {
-  // It is about noon in this zone, so all that was just paid is shown with no date.
-  const behind = new Date().getUTCHours() - 12;
-  const timezoneId = `Etc/GMT${behind < 0 ? "" : "+"}${behind}`;
+  // The page must show the scheme's time, and not the reader's.
+  const timezoneId = "Pacific/Kiritimati";
   const page = await browser.newPage({ viewport: { width: 1360, height: 900 }, timezoneId, ...options });
   page.on("pageerror", (error) => errors.push(error.message));
   page.on("console", (message) => message.text().includes("Security Policy") && errors.push(message.text()));
@@ -110,7 +111,26 @@ test("positions, flows, holds, the queue and limits are shown to the cent", asyn
   assert.match(await text(page, "#limits"), /Client 2 may sweep any amount/);
   await picture(page, "desktop");
   await page.getByRole("button", { name: "USD" }).click();
-  assert.match(await text(page, "#totals"), /^Received 90,071,992,547,409\.93 Sent 0\.00/);
+  assert.match(
+    await text(page, "#totals"),
+    /^Received 0\.00 Sent 0\.00 Net 0\.00 Top-ups less withdrawals 90,071,992,547,409\.93$/,
+  );
+});
+
+test("the page names its bank and zone, and its files hold no formula", async () => {
+  const page = await open("treasurer");
+  assert.equal(await text(page, "h1"), "bank-0");
+  assert.match(await text(page, "#as-of"), / UTC · business day \d{4}-\d\d-\d\d, until 24:00 /);
+  /** @param {string} button */
+  const saved = async (button) => {
+    const [download] = await Promise.all([page.waitForEvent("download"), page.locator(button).click()]);
+    return readFileSync(await download.path(), "utf8");
+  };
+  assert.match(await saved("#save-accounts"), /,USD,90071992547409\.93,0\.00\r\n/);
+  await search(page, "hyperlink");
+  assert.match(await saved("#save-found"), /,0\.00,EUR,.*,"'=HYPERLINK\(""x"",1\)"\r\n$/);
+  await page.getByLabel("Account", { exact: true }).fill("3");
+  assert.match(await saved("#statement button"), /,transfer,.*,1500\.25,1500\.25,11500\.25,EUR\r\n/);
 });
 
 test("one box finds a payment by whatever is known of it, and a sender's words stay text", async () => {

@@ -22,12 +22,33 @@ export const make = (tag, className, ...children) => {
 export const money = (amount) =>
   amount.replace(/\d+/, (whole) => BigInt(whole).toLocaleString("en")).replace("-", "−");
 
+/** Every time is shown on the clocks of the scheme's zone. */
+let zone = { timeZone: "UTC", shift: 0 };
+
+/**
+ * The browser's own rules serve if they know the name and agree with the ledger's. Otherwise the present offset does.
+ * @type {(name: string, offset: number) => void}
+ */
+export function useZone(name, offset) {
+  const [now, format] = [Date.now(), /** @type {const} */ ({ timeStyle: "medium" })];
+  zone = { timeZone: "UTC", shift: 1000 * offset };
+  try {
+    const named = new Date(now).toLocaleString("en-GB", { ...format, timeZone: name });
+    if (named === inZone(now, format)) zone = { timeZone: name, shift: 0 };
+  } catch {
+    // The name is only a label.
+  }
+}
+
+/** @type {(milliseconds: number, format: Intl.DateTimeFormatOptions) => string} */
+export const inZone = (milliseconds, format) =>
+  new Date(milliseconds + zone.shift).toLocaleString("en-GB", { ...format, timeZone: zone.timeZone });
+
 /** @param {string | null} time */
 export function clock(time) {
   if (time === null) return "";
-  const date = new Date(time);
-  const isToday = date.toDateString() === new Date().toDateString();
-  return date.toLocaleString("en-GB", { dateStyle: isToday ? undefined : "medium", timeStyle: "medium" });
+  const [day, today] = [Date.parse(time), Date.now()].map((it) => inZone(it, { dateStyle: "medium" }));
+  return inZone(Date.parse(time), { dateStyle: day === today ? undefined : "medium", timeStyle: "medium" });
 }
 
 /**

@@ -9,11 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::{FromRequestParts, Request};
-use axum::middleware::Next;
+use axum::extract::Request;
 use axum::response::Response;
 use futures_util::TryStreamExt;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
 use crate::caller::Caller;
@@ -97,21 +96,26 @@ impl Drop for Ticket {
 }
 
 /// The backlogs, by their callers' ids.
-pub struct Admission(BTreeMap<String, Arc<Mutex<Backlog>>>);
+#[derive(Default)]
+pub struct Admission(RwLock<BTreeMap<String, Arc<Mutex<Backlog>>>>);
 
 impl Admission {
-    pub fn new(callers: &[Caller]) -> Self {
-        let idle = |caller: &Caller| (caller.id().into(), Arc::new(Backlog::new(Instant::now()).into()));
-        Self(callers.iter().map(idle).collect())
+    fn backlog_of(&self, caller: &Caller) -> Arc<Mutex<Backlog>> {
+        let known = self.0.read().get(caller.id()).cloned();
+        let idle = || Arc::new(Backlog::new(Instant::now()).into());
+        known.unwrap_or_else(|| self.0.write().entry(caller.id().into()).or_insert_with(idle).clone())
     }
 
     /// Passes on a call that gives orders, or refuses it.
-    pub async fn pass(&self, gateway: &Gateway, request: Request, next: Next) -> Result<Response, Error> {
-        let (mut parts, mut body) = request.into_parts();
-        let Ok(caller) = Caller::from_request_parts(&mut parts, gateway).await else {
-            return Ok(next.run(Request::from_parts(parts, body)).await);
-        };
-        let (backlog, length) = (self.0[caller.id()].clone(), body.size_hint().exact());
+    pub async fn pass<F: Future<Output = Response>>(
+        &self,
+        gateway: &Gateway,
+        caller: &Caller,
+        request: Request,
+        next: impl FnOnce(Request) -> F,
+    ) -> Result<Response, Error> {
+        let (parts, mut body) = request.into_parts();
+        let (backlog, length) = (self.backlog_of(caller), body.size_hint().exact());
         let weight = length.unwrap_or(0).clamp(MIN_WEIGHT, MAX_WEIGHT / SMALL_CALLS as u64);
         if !backlog.lock().admit(weight, Instant::now()) {
             gateway.metrics().shed.inc();
@@ -127,7 +131,7 @@ impl Admission {
             body =
                 Body::from_stream(body.into_data_stream().inspect_ok(move |chunk| ticket.add(chunk.len())));
         }
-        Ok(next.run(Request::from_parts(parts, body)).await)
+        Ok(next(Request::from_parts(parts, body)).await)
     }
 }
 

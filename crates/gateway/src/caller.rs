@@ -1,32 +1,59 @@
-//! Who is calling, and which accounts its token reaches.
+//! Who is calling, and which accounts it reaches.
 
-use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 
-use anyhow::{Result, bail, ensure};
-use epochal_protocol::{AccountId, ClientId, is_name};
+use epochal_protocol::{AccountId, ClientId};
 
-use crate::config::{CallerConfig, read_text};
+use crate::config::{CallerConfig, Power};
 use crate::error::Error;
 
-const MIN_TOKEN_BYTES: usize = 20;
-
 /// One of the bank's systems. It is cheap to clone.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Caller(Arc<Grant>);
 
-#[derive(Debug, Default)]
+/// A right that is added here must be added to [`Caller::has_rights_of`], or a reload would take it away late.
+#[derive(Debug, Default, PartialEq, Eq)]
 struct Grant {
     name: String,
     id: Option<String>,
-    token_hash: [u8; 32],
     accounts: BTreeSet<AccountId>,
     clients: BTreeSet<ClientId>,
     is_read_only: bool,
+    powers: BTreeSet<Power>,
     reaches_all: bool,
 }
 
 impl Caller {
+    pub(crate) fn new(config: &CallerConfig) -> Self {
+        Self(Arc::new(Grant {
+            name: config.name.clone(),
+            id: config.id.clone(),
+            accounts: config.accounts.clone(),
+            clients: config.clients.clone(),
+            is_read_only: config.read_only,
+            powers: config.treasury.clone(),
+            reaches_all: false,
+        }))
+    }
+
+    /// A caller with no accounts, which no feed can hold up.
+    pub(crate) fn nobody() -> Self {
+        Self(Arc::default())
+    }
+
+    /// Whether it may do all that another may.
+    pub(crate) fn has_rights_of(&self, other: &Self) -> bool {
+        self.has_accounts_of(other)
+            && self.0.powers.is_superset(&other.0.powers)
+            && self.is_read_only() <= other.is_read_only()
+    }
+
+    /// Whether it names every account and client that another does.
+    pub(crate) fn has_accounts_of(&self, other: &Self) -> bool {
+        self.accounts().is_superset(other.accounts()) && self.clients().is_superset(other.clients())
+    }
+
     pub(crate) fn whole_bank(callers: &[Self], signer: ClientId) -> Self {
         let accounts = callers.iter().flat_map(Self::accounts).copied().collect();
         let clients = callers.iter().flat_map(Self::clients).copied().chain([signer]).collect();
@@ -47,15 +74,15 @@ impl Caller {
         self.0.id.is_some()
     }
 
-    pub(crate) fn token_hash(&self) -> [u8; 32] {
-        self.0.token_hash
-    }
-
     pub(crate) fn check_may_order(&self) -> Result<(), Error> {
         match self.is_read_only() {
             true => Err(Error::Forbidden(format!("the caller `{}` may only read", self.name()))),
             false => Ok(()),
         }
+    }
+
+    pub(crate) fn has_power(&self, power: Power) -> bool {
+        self.0.powers.contains(&power)
     }
 
     /// Whether it may give no orders.
@@ -84,49 +111,28 @@ impl Caller {
     }
 }
 
-#[derive(Default)]
-pub struct Callers {
-    pub all: Vec<Caller>,
-    /// By the token's hash, so that the time of a search tells nothing of any token.
-    by_token: HashMap<blake3::Hash, Caller>,
+/// The caller that stands for the whole bank. It gains accounts when the callers do, and loses none until the next start.
+pub struct WholeBank {
+    caller: Caller,
+    /// Each earlier one is kept, so that reading the latest takes no lock.
+    next: OnceLock<Box<Self>>,
 }
 
-impl Callers {
-    pub fn read(configs: &[CallerConfig]) -> Result<Self> {
-        let mut callers = Self::default();
-        for config in configs {
-            let text = read_text(&config.token_file)?;
-            let token = text.trim();
-            ensure!(
-                token.len() >= MIN_TOKEN_BYTES && token.bytes().all(|byte| byte.is_ascii_graphic()),
-                "{} must hold one word of at least {MIN_TOKEN_BYTES} characters; make one with `openssl rand -hex 32`",
-                config.token_file.display()
-            );
-            let token_hash = blake3::hash(token.as_bytes());
-            let caller = Caller(Arc::new(Grant {
-                name: config.name.clone(),
-                id: config.id.clone(),
-                token_hash: token_hash.into(),
-                accounts: config.accounts.clone(),
-                clients: config.clients.clone(),
-                is_read_only: config.read_only,
-                reaches_all: false,
-            }));
-            let id = caller.id();
-            ensure!(is_name(id), "a caller's id is 1 to 64 printable bytes");
-            ensure!(
-                callers.all.iter().all(|other| other.id() != id),
-                "two callers have the id or name `{id}`"
-            );
-            if let Some(other) = callers.by_token.insert(token_hash, caller.clone()) {
-                bail!("the callers `{}` and `{}` have the same token", other.name(), caller.name());
-            }
-            callers.all.push(caller);
-        }
-        Ok(callers)
+impl WholeBank {
+    pub fn new(caller: Caller) -> Self {
+        Self { caller, next: OnceLock::new() }
     }
 
-    pub fn with_token(&self, token: &str) -> Option<Caller> {
-        self.by_token.get(&blake3::hash(token.as_bytes())).cloned()
+    fn last(&self) -> &Self {
+        self.next.get().map_or(self, |next| next.last())
+    }
+
+    pub fn get(&self) -> &Caller {
+        &self.last().caller
+    }
+
+    /// Only one task may call it.
+    pub fn set(&self, caller: Caller) {
+        assert!(self.last().next.set(Box::new(Self::new(caller))).is_ok(), "two tasks set the whole bank");
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A network that is founded from an export counts its lines anew, so there each id ends with a part of the network's own.
 
-use epochal_protocol::{NetworkId, PaymentId};
+use epochal_protocol::{Date, NetworkId, PaymentId};
 
 pub struct DeliveryIds {
     suffix: String,
@@ -14,7 +14,11 @@ impl DeliveryIds {
     }
 
     pub fn of(&self, line: PaymentId) -> String {
-        format!("{line}{}", self.suffix)
+        line.to_string() + &self.suffix
+    }
+
+    pub fn of_day(&self, date: Date) -> String {
+        format!("day_{date}{}", self.suffix)
     }
 
     /// The line that an id names, with or without its suffix.

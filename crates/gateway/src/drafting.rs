@@ -10,10 +10,11 @@ use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::stream::Stream;
 use crate::ledger::{Ledger, long_bic};
-use crate::order::{Action, Kind, Money, Order, Payee};
+use crate::order::{Action, Kind, Money, Order, Payee, Treasury};
 use crate::signed::{Draft, Novelty, Terms};
 use crate::signer::unsigned;
 use crate::tag::{Purpose, SHARED, Tag, Tags, Trailer, default_reference, place_of};
+use crate::treasury::{ISSUER, own_queued};
 
 /// The most of a hold's time that is kept for it to reach the log, on a network that cannot end holds at a given time.
 const MAX_PLACING_SECONDS: u64 = 30;
@@ -46,6 +47,7 @@ impl Drafter<'_> {
             Action::Message { from, to, reference } => self.outgoing(*from, to, None, *reference).await?,
             Action::Accept { hold } | Action::Reject { hold } => Box::pin(self.incoming_hold(*hold)).await?,
             Action::Return { payment, money } => Box::pin(self.way_back(*payment, *money)).await?,
+            Action::Treasury(order) => Box::pin(self.of_treasury(order)).await?,
         };
         let Transfer { from, to, reference, .. } = transfer;
         let (kind, bare) = match order.action {
@@ -64,6 +66,7 @@ impl Drafter<'_> {
             }
             Action::Message { .. } => (Kind::Message, Operation::Message { from, to, reference }),
             Action::Accept { hold } => (Kind::Accept, Operation::Accept { hold, exchange: None }),
+            Action::Treasury(ref order) => order.operation(transfer),
             Action::Reject { hold } => (Kind::Reject, Operation::Reject { hold }),
             Action::Return { payment, .. } => {
                 (Kind::Return, Operation::Return { transfer, original: payment })
@@ -102,7 +105,8 @@ impl Drafter<'_> {
             unsigned(RequestId { sender: self.tags.sender, sequence: Sequence(0) }, &operation, trailer)?;
         }
         // ISO 20022 rejects a payment or a return for one caller alone by ending that caller's own key of the same name.
-        let shared = self.key.strip_prefix(SHARED).filter(|_| matches!(kind, Kind::Hold | Kind::Return));
+        let shared =
+            self.key.strip_prefix(SHARED).filter(|_| matches!(kind, Kind::Hold | Kind::Queue | Kind::Return));
         Ok(Draft {
             terms,
             operation,
@@ -131,6 +135,17 @@ impl Drafter<'_> {
         reference: Option<Reference>,
     ) -> Result<(Transfer, Currency), Error> {
         let (_, currency) = self.ledger.own_account(self.caller, from).await?;
+        self.paying((from, currency), to, money, reference).await
+    }
+
+    /// The same from an account in this currency, whoever has it.
+    async fn paying(
+        &self,
+        (from, currency): (AccountId, Currency),
+        to: &Payee,
+        money: Option<Money>,
+        reference: Option<Reference>,
+    ) -> Result<(Transfer, Currency), Error> {
         let amount = money.map_or(Ok(0), |money| minor_units(money, currency))?;
         let to = match to {
             Payee::Account(account) => *account,
@@ -144,6 +159,23 @@ impl Drafter<'_> {
         };
         let derived = || default_reference(self.tags.sender, self.caller.id(), self.key);
         Ok((Transfer { from, to, amount, reference: reference.unwrap_or_else(derived) }, currency))
+    }
+
+    async fn of_treasury(&self, order: &Treasury) -> Result<(Transfer, Currency), Error> {
+        order.check_power(self.caller)?;
+        match (order, order.payment()) {
+            (Treasury::Issue { to, money, reference }, _) => {
+                let (transfer, _) =
+                    self.paying((ISSUER, money.currency), to, Some(*money), *reference).await?;
+                // The ledger issues in the account's currency, whichever was meant.
+                self.ledger.bank_of(transfer.to).await?;
+                let (_, currency) = self.ledger.account(transfer.to).await?.expect("it has a bank");
+                minor_units(*money, currency).map(|_| (transfer, currency))
+            }
+            (_, Some((from, to, money, reference))) => self.outgoing(from, &to, Some(money), reference).await,
+            (&Treasury::Cancel { position }, _) => own_queued(self.ledger, self.caller, position).await,
+            _ => unreachable!("every other has a payment"),
+        }
     }
 
     /// The transfer and its currency, if it pays one of the caller's accounts.

@@ -5,8 +5,10 @@ use epochal_protocol::codec::Malformed;
 /// Why a call has no answer. After any but [`Unavailable`](Self::Unavailable), the call has sent nothing that can be carried out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The token is missing or unknown.
-    #[error("send a caller's token in the header `Authorization: Bearer TOKEN`")]
+    /// The call shows no caller's credential.
+    #[error(
+        "send a caller's token in the header `Authorization: Bearer TOKEN`, or its client certificate, or both if it has both"
+    )]
     Unauthorized,
     /// The caller may not do that.
     #[error("{0}")]

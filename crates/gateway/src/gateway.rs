@@ -15,18 +15,20 @@ use epochal_protocol::{
 };
 use futures_util::future::try_join_all;
 use futures_util::stream::BoxStream;
+use parking_lot::RwLock;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use crate::caller::{Caller, Callers};
+use crate::caller::{Caller, WholeBank};
 use crate::config::{Config, IsoSettings};
+use crate::credentials::Callers;
 use crate::delivery_ids::DeliveryIds;
 use crate::error::Error;
 use crate::events::copier::Copier;
 use crate::events::pruning::Pruner;
 use crate::events::stream::Stream;
-use crate::events::{Cursor, Event, Events};
+use crate::events::{Cursor, Event, Events, Selection};
 use crate::import::Importer;
 use crate::key_file;
 use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
@@ -34,6 +36,7 @@ use crate::metrics::Metrics;
 use crate::order::Status;
 use crate::outbox::Outbox;
 use crate::past::Mark as PastMark;
+use crate::scheme::closings::Closings;
 use crate::signer::Signer;
 use crate::store::probe::Probe;
 use crate::store::records::Records;
@@ -90,12 +93,14 @@ struct Parts {
     sender: Sender,
     decryption_keys: Vec<DecryptionKey>,
     lost_keys: Vec<EncryptionKey>,
-    callers: Callers,
-    whole_bank: Caller,
+    callers: RwLock<Callers>,
+    whole_bank: WholeBank,
+    gained: watch::Sender<Caller>,
     ledger: Arc<Ledger>,
     outbox: Arc<Outbox>,
     stream: Arc<Stream>,
     records: Records,
+    closings: Closings,
     probe: Probe,
     delivery_ids: DeliveryIds,
     iso_settings: IsoSettings,
@@ -111,7 +116,10 @@ impl Gateway {
         Identity { client: id, key, decryption_keys }: Identity,
         tasks: &mut JoinSet<()>,
     ) -> anyhow::Result<Self> {
-        let (callers, sender) = (Callers::read(&config.callers)?, Sender::Client(id));
+        let mut complaints = Vec::new();
+        let (callers, sender) =
+            (Callers::read(&config.callers, &Callers::default(), &mut complaints)?, Sender::Client(id));
+        complaints.into_iter().try_for_each(Err)?;
         let network = client.network().id();
         let store = Store::open(&config.store, network, id).await?;
         let (metrics, ledger) = (Arc::new(Metrics::new()), Arc::new(Ledger::new(client.clone(), sender)));
@@ -125,15 +133,16 @@ impl Gateway {
         let (records, writer) = Records::new(store.clone());
         tasks.spawn(writer);
         let client = ledger.client().clone();
-        let importer =
-            Importer::open(config, &callers.all, (&store, &records), outbox.clone(), client).await?;
+        let importer = Importer::open(config, &callers, (&store, &records), outbox.clone(), client).await?;
         tasks.spawn(importer.run());
         if config.waived_through.is_some() {
             tracing::warn!(
                 "`waived_through` does nothing, since waivers are now proved; remove it from the config"
             );
         }
+        let gained = watch::Sender::new(whole_bank.clone());
         let copier = Copier {
+            gained: gained.subscribe(),
             stream: stream.clone(),
             ledger: ledger.clone(),
             metrics: metrics.clone(),
@@ -148,10 +157,12 @@ impl Gateway {
         let is_stopping = watch::Sender::new(false);
         let parts = Parts {
             sender,
+            closings: Closings::new(ledger.client().clone(), &records),
             lost_keys: config.lost_keys.clone(),
             decryption_keys,
-            callers,
-            whole_bank,
+            callers: callers.into(),
+            whole_bank: WholeBank::new(whole_bank),
+            gained,
             ledger,
             outbox,
             stream,
@@ -165,19 +176,30 @@ impl Gateway {
         Ok(Self(Arc::new(parts)))
     }
 
-    /// Every caller in the configuration.
-    pub fn callers(&self) -> &[Caller] {
-        &self.0.callers.all
+    /// Every caller that is let in now.
+    pub fn callers(&self) -> Vec<Caller> {
+        self.0.callers.read().all.clone()
     }
 
     /// The gateway itself, which reads the events of every account that it follows.
     pub(crate) fn whole_bank(&self) -> &Caller {
-        &self.0.whole_bank
+        self.0.whole_bank.get()
     }
 
-    /// The caller with this token.
-    pub fn authenticate(&self, token: &str) -> Result<Caller, Error> {
-        self.0.callers.with_token(token).ok_or(Error::Unauthorized)
+    pub(crate) fn credentials(&self) -> &RwLock<Callers> {
+        &self.0.callers
+    }
+
+    /// Has the stream follow these callers' accounts too. The whole bank gains them only once all their events are there.
+    pub(crate) async fn follow(&self, callers: &[Caller]) -> Result<(), Error> {
+        let Sender::Client(client) = self.0.sender else { unreachable!("a gateway signs as a client") };
+        let bank = Caller::whole_bank(&[callers, std::slice::from_ref(self.whole_bank())].concat(), client);
+        if bank != *self.whole_bank() {
+            self.0.gained.send_if_modified(|gained| std::mem::replace(gained, bank.clone()) != bank);
+            self.catch_up_for(&Caller::nobody()).await?;
+            self.0.whole_bank.set(bank);
+        }
+        Ok(())
     }
 
     /// Currencies, accounts' owners and the directory.
@@ -208,12 +230,16 @@ impl Gateway {
         }
         let bank = self.ledger().bank_of(account).await?;
         let directory = self.ledger().directory_through(position).await?;
-        Ok(directory.member(bank).and_then(|listing| listing.bic_at(position)).map(String::from))
+        Ok(directory.bic_at(bank, account, position).map(String::from))
     }
 
     /// An interface's own records in the store.
     pub fn records(&self, space: &str) -> Records {
         self.0.records.space(space)
+    }
+
+    pub(crate) fn closings(&self) -> &Closings {
+        &self.0.closings
     }
 
     pub(crate) fn outbox(&self) -> &Arc<Outbox> {
@@ -403,9 +429,24 @@ impl Gateway {
 
     /// Those of them that the stream has already. It asks no validator.
     pub async fn search_so_far(&self, caller: &Caller, reference: Reference) -> Result<Vec<Event>, Error> {
+        self.all_so_far(caller, Selection::Search(reference)).await
+    }
+
+    /// The same without plain transfers, which take longer to find.
+    pub(crate) async fn dealings_so_far(
+        &self,
+        caller: &Caller,
+        reference: Reference,
+    ) -> Result<Vec<Event>, Error> {
+        let mut events = self.all_so_far(caller, Selection::Dealings(reference)).await?;
+        events.retain(|event| !event.is_plain_transfer());
+        Ok(events)
+    }
+
+    async fn all_so_far(&self, caller: &Caller, selection: Selection) -> Result<Vec<Event>, Error> {
         let (mut found, mut after) = (Vec::new(), Cursor(0));
         loop {
-            let Events { events, next } = self.search_page(caller, reference, after, SEARCH_PAGE).await?;
+            let Events { events, next } = self.0.stream.page(caller, selection, after, SEARCH_PAGE).await?;
             let is_last = events.len() < SEARCH_PAGE;
             found.extend(events);
             if is_last {
@@ -415,7 +456,7 @@ impl Gateway {
         }
     }
 
-    /// One page of those.
+    /// One page of the caller's events with this reference, as far as the stream has come.
     pub async fn search_page(
         &self,
         caller: &Caller,
@@ -423,7 +464,7 @@ impl Gateway {
         after: Cursor,
         limit: usize,
     ) -> Result<Events, Error> {
-        self.0.stream.page(caller, Some(reference), after, limit).await
+        self.0.stream.page(caller, Selection::Search(reference), after, limit).await
     }
 
     /// One of the caller's accounts.

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::request::Parts;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -25,13 +25,9 @@ const HELD_BACK_BYTES: usize = 1 << 20;
 impl FromRequestParts<Gateway> for Caller {
     type Rejection = Error;
 
-    async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Error> {
-        match parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' ')) {
-            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
-                gateway.authenticate(token.trim())
-            }
-            _ => Err(Error::Unauthorized),
-        }
+    /// The port has authenticated the call.
+    async fn from_request_parts(parts: &mut Parts, _: &Gateway) -> Result<Self, Error> {
+        parts.extensions.get().cloned().ok_or(Error::Unauthorized)
     }
 }
 

@@ -53,7 +53,7 @@ impl Gateway {
         let sound = || calls.iter().flatten();
         let (mut drafts, mut drafted) = (Vec::with_capacity(calls.len()), Vec::with_capacity(calls.len()));
         for ((call, _), draft) in
-            sound().zip(mostly_ready(sound().map(|(call, order)| call.draft(order))).await)
+            sound().zip(mostly_ready(calls.len(), sound().map(|(call, order)| call.draft(order))).await)
         {
             drafted.push(draft.as_ref().map(|draft| draft.terms).map_err(Error::clone));
             drafts.extend(draft.ok().map(|draft| (&call.key, draft)));
@@ -67,7 +67,7 @@ impl Gateway {
             let standing = if terms.is_ok() { placed.next() } else { found.next() }.expect("each has one");
             async move { call.answer(order, terms.unwrap_or_default(), standing?).await }
         });
-        let mut answers = mostly_ready(answers).await.into_iter();
+        let mut answers = mostly_ready(calls.len(), answers).await;
         let answer = |call: &Result<_, Error>| match call {
             Ok(_) => answers.next().expect("each has one"),
             Err(error) => Err(error.clone()),
@@ -175,9 +175,12 @@ fn maybe_given_up() -> Error {
     Error::InDoubt("some keys were given up, and this may be one of them".into())
 }
 
-/// The results of futures of which few ever wait. Only those are put on the heap.
-pub(crate) async fn mostly_ready<F: Future>(futures: impl Iterator<Item = F>) -> Vec<F::Output> {
-    let (mut results, mut waiting, mut slot) = (Vec::new(), Vec::new(), None::<Pin<Box<F>>>);
+/// The results of up to so many futures, of which few ever wait. Only those are put on the heap.
+pub(crate) async fn mostly_ready<F: Future>(
+    count: usize,
+    futures: impl Iterator<Item = F>,
+) -> impl Iterator<Item = F::Output> {
+    let (mut results, mut waiting, mut slot) = (Vec::with_capacity(count), Vec::new(), None::<Pin<Box<F>>>);
     for future in futures {
         let mut future = match slot.take() {
             Some(mut used) => {
@@ -193,7 +196,7 @@ pub(crate) async fn mostly_ready<F: Future>(futures: impl Iterator<Item = F>) ->
         }
     }
     let mut late = join_all(waiting).await.into_iter();
-    results.into_iter().map(|it| it.unwrap_or_else(|| late.next().expect("each has a result"))).collect()
+    results.into_iter().map(move |it| it.unwrap_or_else(|| late.next().expect("each has a result")))
 }
 
 /// One call about one key.
@@ -255,7 +258,11 @@ impl<'a> Call<'a> {
                 Err(Error::Unavailable("another order is pending under this key, and may be a repeat".into()))
             }
             Err(error) => Err(error),
-            Ok(()) => self.status(&standing).await,
+            Ok(()) => self.status(&standing).await.inspect(|status| {
+                if let State::Refused(_, refusal) = status.state {
+                    self.gateway.metrics().scheme.on_refusal(status.transfer.to, refusal);
+                }
+            }),
         }
     }
 

@@ -1,17 +1,17 @@
 //! Proved facts that many calls need. All but the directory never change, so they are read once.
 
-use std::collections::HashMap;
-use std::hash::Hash;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_client::{Client, Code, Sealer, VerifiedReceipt};
 use epochal_protocol::{
-    AccountId, ClientId, Currency, CurrencyStatus, Entry, MemberDirectory, MemberId, MemberListing,
-    PaymentId, Position, RequestId, Sender, Transfer, is_bic, state_tree,
+    AccountId, ClientId, Content, Currency, CurrencyStatus, Entry, Hash, MemberDirectory, MemberId,
+    PaymentId, Position, RequestId, Sender, Time, Transfer, is_bic, state_tree,
 };
+use foldhash::HashMap;
 use parking_lot::RwLock;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::calendar::Calendar;
@@ -48,12 +48,14 @@ pub(crate) async fn receipt_unless_missing(
 pub struct Ledger {
     client: Client,
     pub(crate) calendar: Calendar,
+    beginning: OnceCell<Option<Time>>,
     pub(crate) sealer: Sealer,
     accounts: Facts<AccountId, (ClientId, Currency)>,
     members: Facts<ClientId, MemberId>,
     currencies: Facts<Currency, CurrencyStatus>,
     directory: watch::Sender<Option<Reading>>,
     reading_directory: Mutex<()>,
+    names: RwLock<Vec<String>>,
 }
 
 /// A copy of the directory.
@@ -62,12 +64,13 @@ struct Reading {
     began: Instant,
     /// No part of it is older than this position.
     through: Position,
+    digest: Hash,
     directory: Arc<MemberDirectory>,
 }
 
 struct Facts<K, V>(RwLock<HashMap<K, V>>);
 
-impl<K: Eq + Hash, V: Copy> Facts<K, V> {
+impl<K: Eq + std::hash::Hash, V: Copy> Facts<K, V> {
     /// An absence is not kept, since the thing may yet be made.
     async fn get<F>(&self, key: K, read: impl FnOnce() -> F) -> Result<Option<V>, Error>
     where
@@ -91,15 +94,6 @@ pub fn long_bic(text: &str) -> Option<String> {
     Some(text.to_ascii_uppercase() + if text.len() == 8 { "XXX" } else { "" }).filter(|bic| is_bic(bic))
 }
 
-/// Whether a bank has a BIC, which is in its long form, or has had it.
-pub(crate) fn ever_had(bank: &MemberListing, bic: &str) -> bool {
-    bank.former_bics
-        .iter()
-        .map(|former| &former.bic)
-        .chain([&bank.bic])
-        .any(|own| own.as_deref() == Some(bic))
-}
-
 pub(crate) fn too_few_answers() -> Error {
     Error::Unavailable("too few of the profile's endpoints answer to show how far the log has come".into())
 }
@@ -109,12 +103,14 @@ impl Ledger {
         Self {
             sealer: Sealer::new(client.network().id(), sender),
             calendar: Calendar::new(client.clone(), TIMEOUT),
+            beginning: OnceCell::new(),
             client,
             accounts: Facts(RwLock::default()),
             members: Facts(RwLock::default()),
             currencies: Facts(RwLock::default()),
             directory: watch::Sender::default(),
             reading_directory: Mutex::default(),
+            names: RwLock::default(),
         }
     }
 
@@ -177,6 +173,14 @@ impl Ledger {
             .ok_or_else(|| Error::Invalid(format!("there is no client {client}")))
     }
 
+    /// The name of each member that has been admitted, in the order of their numbers.
+    pub async fn member_names(&self) -> Result<Vec<String>, Error> {
+        let mut names = self.names.read().clone();
+        names.extend(Box::pin(self.client.member_names(MemberId(names.len() as u32), TIMEOUT)).await?);
+        self.names.write().clone_from(&names);
+        Ok(names)
+    }
+
     /// A currency as it was when it was first read, so only its decimals can be relied on.
     pub async fn currency(&self, code: Currency) -> Result<CurrencyStatus, Error> {
         let read = || self.currencies.get(code, || self.client.currency(code, TIMEOUT));
@@ -230,10 +234,42 @@ impl Ledger {
             turn = timeout(TIMEOUT, self.reading_directory.lock()) => turn.map_err(late)?,
         };
         let (began, through) = (Instant::now(), self.client.seen());
-        let reading =
-            Reading { began, through, directory: Arc::new(Box::pin(self.client.directory(TIMEOUT)).await?) };
+        let (digest, directory) = Box::pin(self.read_directory()).await?;
+        let reading = Reading { began, through, digest, directory };
         self.directory.send_replace(Some(reading.clone()));
         Ok(reading)
+    }
+
+    /// The directory seldom changes and may have a megabyte, so the last copy is kept for as long as one record proves it right.
+    async fn read_directory(&self) -> Result<(Hash, Arc<MemberDirectory>), Error> {
+        let kept = self.directory.borrow().clone();
+        if let Some(Reading { digest, directory, .. }) = kept {
+            match self.client.directory_digest(TIMEOUT).await {
+                Ok(now) if now == digest => return Ok((digest, directory)),
+                Ok(_) | Err(epochal_client::Error::Declined { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let directory = self.client.directory(TIMEOUT).await?;
+        Ok((directory.digest(), Arc::new(directory)))
+    }
+
+    /// The members at which a BIC, in its long form, is reached or has been.
+    pub(crate) async fn banks_with(&self, bic: &str) -> Result<BTreeSet<MemberId>, Error> {
+        let directory = self.directory_through(self.client.seen()).await?;
+        let members = (0..).map(MemberId).zip(&directory.members).filter(|(_, listing)| listing.has_had(bic));
+        let mut banks = BTreeSet::from_iter(members.map(|(id, _)| id));
+        banks.extend(directory.scheme.participant(bic).map(|it| it.sponsor));
+        for assignment in Vec::from_iter(directory.scheme.assignments.iter().filter(|it| it.bic == bic)) {
+            banks.insert(self.bank_of(assignment.account).await?);
+        }
+        Ok(banks)
+    }
+
+    /// Whether an order to this BIC, in its long form, can ever have been for an account.
+    pub(crate) async fn may_have_reached(&self, bic: &str, account: AccountId) -> Result<bool, Error> {
+        let bank = self.bank_of(account).await?;
+        Ok(self.directory_through(self.client.seen()).await?.may_have_reached(bic, bank, account))
     }
 
     /// Looks something up in the directory. Only a fresh copy can make that fail.
@@ -249,7 +285,7 @@ impl Ledger {
 
     /// Whether some bank has this BIC, which is in its long form. Only a fresh copy of the directory can deny it.
     pub(crate) async fn lists(&self, bic: &str) -> Result<bool, Error> {
-        let has = |it: Arc<MemberDirectory>| it.members.iter().any(|bank| bank.bic.as_deref() == Some(bic));
+        let has = |it: Arc<MemberDirectory>| it.reach(bic).is_some();
         Ok(has(self.directory().await?) || has(self.directory_within(Duration::ZERO).await?))
     }
 
@@ -259,8 +295,8 @@ impl Ledger {
         // The ledger does not check this, so it must be no older than anything that the gateway has said.
         self.directory_through(self.client.seen()).await?;
         self.consult(|directory| {
-            let bank = directory.members.iter().find(|listing| listing.bic.as_ref() == Some(&long));
-            let accounts = &bank.ok_or_else(|| format!("no bank has the BIC {long}"))?.accounts;
+            let (_, accounts) =
+                directory.reach(&long).ok_or_else(|| format!("no bank has the BIC {long}"))?;
             let listed = accounts.iter().find(|listed| listed.currency == currency);
             Ok(listed
                 .ok_or_else(|| format!("{long} has listed no settlement account in {currency}"))?
@@ -269,10 +305,10 @@ impl Ledger {
         .await
     }
 
-    /// The BIC of an account's bank, in its long form.
+    /// The BIC of an account's bank, in its long form. That may be an indirect participant.
     pub async fn bic_of(&self, account: AccountId) -> Result<Option<String>, Error> {
         let bank = self.bank_of(account).await?;
-        let find = |directory: Arc<MemberDirectory>| directory.member(bank)?.bic.clone();
+        let find = |directory: Arc<MemberDirectory>| directory.bic_of(bank, account).map(String::from);
         match find(self.directory().await?) {
             None => Ok(find(self.directory_within(Duration::ZERO).await?)),
             listed => Ok(listed),
@@ -282,7 +318,24 @@ impl Ledger {
     /// The same as it was at most a second ago, so that a bank with no BIC costs no read.
     pub async fn recent_bic_of(&self, account: AccountId) -> Result<Option<String>, Error> {
         let bank = self.bank_of(account).await?;
-        Ok(self.directory().await?.member(bank).and_then(|listing| listing.bic.clone()))
+        Ok(self.directory().await?.bic_of(bank, account).map(String::from))
+    }
+
+    /// A time in the network's first business day, unless the endpoints no longer have the log's first entry.
+    pub(crate) async fn beginning(&self) -> Result<Option<Time>, Error> {
+        // A day's end is an entry, so a log with none is in its first day.
+        let now = self.calendar.through(Time(0)).await?.reached;
+        if self.client.seen() == Position(0) {
+            return Ok(Some(now));
+        }
+        let read = async || match Box::pin(self.client.log(Position(1), 1, TIMEOUT)).await {
+            Err(error) if is_missing(&error) => Ok(None),
+            entries => Ok(entries?.first().map(|first| match first.content {
+                Content::DayEnd { cutoff } => Time(cutoff.0 - 1),
+                _ => first.time,
+            })),
+        };
+        self.beginning.get_or_try_init(read).await.copied()
     }
 
     /// The entry at a position, or `None` if no endpoint gives it and it is waived.

@@ -4,9 +4,10 @@ use epochal_protocol::{AccountId, Currency, Details, Operation, Reference, Trans
 
 use crate::error::Error;
 use crate::gateway::Gateway;
-use crate::ledger::{ever_had, long_bic};
+use crate::ledger::long_bic;
 use crate::order::{Action, Kind, Money, Order, Payee};
 use crate::signed::{Signed, answer_of, transfer_of};
+use crate::treasury::{ISSUER, terms_in};
 
 impl Gateway {
     /// What the order's status says of it.
@@ -29,11 +30,13 @@ impl Gateway {
                 (kind, self.stream().hold(id).await?.ok_or_else(unfollowed)?.transfer)
             }
             // Only a false match of a tag can be a request that carries no order.
-            None => transfer_of(&operation).ok_or(Error::KeyReused)?,
+            None => transfer_of(&operation)
+                .or(terms_in(self.ledger(), &operation).await?)
+                .ok_or(Error::KeyReused)?,
         };
-        let account = self.ledger().account(transfer.from).await?;
-        let unknown =
-            || Error::Unavailable(format!("the ledger does not show {} yet", transfer.from.printed()));
+        let own = if transfer.from == ISSUER { transfer.to } else { transfer.from };
+        let account = self.ledger().account(own).await?;
+        let unknown = || Error::Unavailable(format!("the ledger does not show {} yet", own.printed()));
         Ok((kind, transfer, account.ok_or_else(unknown)?.1))
     }
 
@@ -75,6 +78,12 @@ impl Gateway {
                     }
                 }
             }
+            (Action::Treasury(asked), operation) if asked.operation(transfer).1 == operation => match asked
+                .payment()
+            {
+                Some((from, to, money, reference)) => money == paid && goes(&from, &to, &reference).await?,
+                None => true,
+            },
             _ => false,
         };
         let Details { reason, sealed } = *request.details().unwrap_or_default();
@@ -98,11 +107,11 @@ impl Gateway {
             Payee::Bic(bic) => long_bic(bic),
         };
         let ledger = self.ledger();
-        if bic.is_none() || ledger.account(account).await?.is_none() {
-            return Ok(false);
+        match bic {
+            Some(bic) if ledger.account(account).await?.is_some() => {
+                ledger.may_have_reached(&bic, account).await
+            }
+            _ => Ok(false),
         }
-        let (bank, seen) = (ledger.bank_of(account).await?, ledger.client().seen());
-        let directory = ledger.directory_through(seen).await?;
-        Ok(directory.member(bank).zip(bic).is_some_and(|(bank, bic)| ever_had(bank, &bic)))
     }
 }

@@ -6,6 +6,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
+use crate::scheme::gauges::SchemeGauges;
+
 pub struct Metrics {
     pub responses: Family<[(&'static str, u16); 1], Counter>,
     pub shed: Counter,
@@ -21,6 +23,16 @@ pub struct Metrics {
     pub cursor: Gauge,
     pub events_as_of: Gauge,
     pub webhook_failures: Family<[(&'static str, String); 1], Counter>,
+    pub healthy: Family<[(&'static str, &'static str); 1], Gauge>,
+    pub connections: Gauge,
+    pub connections_limit: Gauge,
+    pub certificate_expiry: Gauge,
+    pub settings_loaded: Gauge,
+    pub callers_waiting: Gauge,
+    pub logins_refused: Gauge,
+    pub audit_stuck: Gauge,
+    pub audit_lost: Counter,
+    pub scheme: SchemeGauges,
     registry: Registry,
 }
 
@@ -77,6 +89,46 @@ impl Metrics {
                 "Deliveries that failed, by caller",
                 Family::default(),
             ),
+            healthy: add(to, "healthy", "1 for each part of /health that passes", Family::default()),
+            connections: add(to, "connections", "Callers' open connections", Gauge::default()),
+            connections_limit: add(to, "connections_limit", "How many they may have", Gauge::default()),
+            certificate_expiry: add(
+                to,
+                "certificate_expiry_seconds",
+                "When the certificate that is served expires, or 0 with no TLS",
+                Gauge::default(),
+            ),
+            settings_loaded: add(
+                to,
+                "settings_loaded",
+                "0 if the last reload found a mistake",
+                Gauge::default(),
+            ),
+            callers_waiting: add(
+                to,
+                "callers_waiting",
+                "1 while the callers' new settings are not yet in force",
+                Gauge::default(),
+            ),
+            logins_refused: add(
+                to,
+                "logins_refused",
+                "1 if the last login to PostgreSQL failed",
+                Gauge::default(),
+            ),
+            audit_stuck: add(
+                to,
+                "audit_stuck",
+                "1 while the audit trail cannot be written",
+                Gauge::default(),
+            ),
+            audit_lost: add(
+                to,
+                "audit_lost",
+                "Calls whose lines the audit trail had no room for",
+                Counter::default(),
+            ),
+            scheme: SchemeGauges::new(to),
             registry,
         }
     }

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{
-    AccountId, Currency, HoldId, Operation, PaymentId, Position, Reference, Refusal, RequestId, Time,
-    Transfer, UNTIL_DEADLINE,
+    AccountId, ClientId, Currency, HoldId, Operation, PaymentId, Position, Reference, Refusal, RequestId,
+    Time, Transfer, UNTIL_DEADLINE,
 };
 
 /// An amount in a currency.
@@ -40,6 +40,31 @@ pub enum Action {
     Return { payment: PaymentId, money: Option<Money> },
     /// Carries a reason or details, and moves no money.
     Message { from: AccountId, to: Payee, reference: Option<Reference> },
+    /// One of a treasury's.
+    Treasury(Treasury),
+}
+
+/// What a treasury's order does.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[allow(missing_docs, reason = "the fields are those of the ledger's operations")]
+pub enum Treasury {
+    /// Leaves a payment to be settled within so many seconds.
+    Queue { from: AccountId, to: Payee, money: Money, reference: Option<Reference>, seconds: u32 },
+    /// Takes the payment that was queued at this position out of the queue.
+    Cancel { position: Position },
+    /// Creates money.
+    Issue { to: Payee, money: Money, reference: Option<Reference> },
+    /// Destroys money.
+    Redeem { from: AccountId, money: Money, reference: Option<Reference> },
+    /// Lets another client make this payment within so many seconds.
+    Approve {
+        from: AccountId,
+        to: Payee,
+        money: Money,
+        reference: Reference,
+        spender: ClientId,
+        seconds: u32,
+    },
 }
 
 /// All that an idempotency key stands for. An order that differs in any field is another order.
@@ -93,7 +118,7 @@ pub enum Grouping {
 )]
 #[serde(rename_all = "snake_case")]
 #[schema(as = OrderKind)]
-#[allow(missing_docs, reason = "the variants are those of `Action`")]
+#[allow(missing_docs, reason = "the variants are those of `Action` and `Treasury`")]
 pub enum Kind {
     Pay,
     Hold,
@@ -101,6 +126,11 @@ pub enum Kind {
     Reject,
     Return,
     Message,
+    Queue,
+    Cancel,
+    Issue,
+    Redeem,
+    Approve,
 }
 
 /// How an order stands.
@@ -122,6 +152,16 @@ pub struct Status {
     pub state: State,
     /// Why it is still pending, if the gateway has been told.
     pub delay: Option<String>,
+}
+
+impl Status {
+    /// Its payment and its entry, if it has put a payment into the queue.
+    pub(crate) fn queued(&self) -> Option<(Transfer, Logged)> {
+        match (self.kind, self.state) {
+            (Kind::Queue, State::Done(logged)) => Some((self.transfer, logged)),
+            _ => None,
+        }
+    }
 }
 
 /// What came of trying to end a key.

@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use crate::error::Error;
 use crate::ledger::TIMEOUT;
+use crate::owners::Roster;
 use crate::signed::Keyed;
 use crate::tag::{Tags, default_reference, digest, tag_of_reference};
 
@@ -52,6 +53,8 @@ pub struct Past {
     pub departed: Vec<String>,
     /// Whether the store has orders of an earlier release.
     pub has_old_orders: bool,
+    /// The callers for which all this holds.
+    pub roster: Roster,
 }
 
 impl Past {
@@ -91,6 +94,8 @@ pub enum Stage {
 pub struct Gate {
     pub stage: watch::Sender<Stage>,
     pub wanted: Notify,
+    /// The callers of the latest configuration.
+    pub roster: watch::Sender<Roster>,
 }
 
 const RUNNING: &str =

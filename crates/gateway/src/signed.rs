@@ -253,7 +253,7 @@ pub fn answer_of(operation: &Operation) -> Option<(Kind, HoldId)> {
     }
 }
 
-/// Whether a gateway could have signed an operation for an order.
+/// Whether a gateway of any release could have signed an operation for an order. Earlier ones signed none of a treasury's.
 pub fn is_order(operation: &Operation) -> bool {
     transfer_of(operation).is_some() || answer_of(operation).is_some()
 }

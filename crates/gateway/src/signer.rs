@@ -67,7 +67,10 @@ impl Signer {
         operation: &Operation,
         trailer: Option<Trailer>,
     ) -> Result<Request, Error> {
-        assert!(trailer.is_some() || !is_order(operation), "an order with no tag could pay twice");
+        assert!(
+            trailer.is_some() || !is_order(operation) && crate::treasury::payment_in(operation).is_none(),
+            "an order with no tag could pay twice"
+        );
         self.sign_body(body(self.id(sequence), operation, trailer)).await
     }
 
@@ -81,6 +84,17 @@ impl Signer {
     ) -> Result<Request, Error> {
         self.sign_body(Request::body_for_book(self.id(sequence), operation, deadline, checked_through, tags))
             .await
+    }
+
+    /// Signs what is no order, and must not run late.
+    pub async fn sign_until(
+        &self,
+        sequence: u64,
+        operation: &Operation,
+        deadline: Time,
+    ) -> Result<Request, Error> {
+        assert!(!is_order(operation), "an order with no tag could pay twice");
+        self.sign_body(Request::body_of(self.id(sequence), operation, Some(deadline))).await
     }
 
     pub async fn sign_fence(&self, sequence: u64) -> Result<Request, Error> {

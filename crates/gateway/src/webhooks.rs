@@ -2,9 +2,13 @@
 //!
 //! Posts go one at a time and in order, each with one event or with a batch, and each is repeated until it is taken. The store keeps how far that has come. Of the gateways
 //! on a store, the one that last wrote that record delivers, and another takes over when it stops writing. That only saves duplicates.
-//! One whose deliveries keep failing stops too, since another may reach the receiver.
+//! One whose deliveries keep failing stops too, since another may reach the receiver. But one that is told to wait, by
+//! `Retry-After` or by 410, keeps its turn meanwhile, so that no other calls sooner.
 
-use std::time::Duration;
+mod day_ends;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use base64::Engine;
@@ -12,11 +16,13 @@ use base64::prelude::BASE64_STANDARD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::codec;
 use hmac::{Hmac, KeyInit, Mac};
-use reqwest::Url;
+use reqwest::header::RETRY_AFTER;
+use reqwest::{StatusCode, Url};
 use serde::Serialize;
 use sha2::Sha256;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::caller::Caller;
 use crate::config::{WebhookConfig, is_loopback, read_text};
@@ -32,6 +38,8 @@ const POST_TIMEOUT: Duration = Duration::from_secs(15);
 /// The pause after a failure doubles, from the first of these to the second.
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(30);
+/// The longest that a receiver can have the gateway wait.
+const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 /// How often the deliverer writes its progress, and how long the others bear with its silence.
 const HEARTBEAT: Duration = Duration::from_millis(500);
 const TAKEOVER: Duration = Duration::from_secs(3);
@@ -40,13 +48,51 @@ const MAX_BATCH: usize = 1000;
 /// A batch ends with the event that takes it beyond this, so that it stays under the mebibyte that many servers allow.
 const BATCH_BYTES: usize = 960 << 10;
 
-pub struct Webhook {
+/// The webhooks that run, by their callers' ids.
+pub struct Webhooks {
+    gateway: Gateway,
+    running: BTreeMap<String, Running>,
+    tasks: JoinSet<()>,
+}
+
+struct Running {
+    caller: Caller,
+    route: Route,
+    secrets: watch::Sender<Vec<Secret>>,
+    task: AbortHandle,
+}
+
+/// A webhook's settings, once they have been read and checked.
+#[derive(Clone, PartialEq)]
+pub struct Endpoint {
+    route: Route,
+    /// Each post is signed with all of them, so that one can be replaced with no gap.
+    secrets: Vec<Secret>,
+}
+
+#[derive(Clone, PartialEq)]
+struct Route {
+    url: Url,
+    after: u64,
+    batch: Option<usize>,
+    day_ends: bool,
+}
+
+/// An answer other than 2xx.
+#[derive(Debug, thiserror::Error)]
+#[error("the answer was {status}")]
+struct Refusal {
+    status: StatusCode,
+    retry_after: Option<Duration>,
+}
+
+struct Webhook {
     gateway: Gateway,
     caller: Caller,
     records: Records,
     http: reqwest::Client,
     url: Url,
-    secret: Secret,
+    secrets: watch::Receiver<Vec<Secret>>,
     skipped: Cursor,
     batch: Option<usize>,
 }
@@ -76,30 +122,90 @@ struct Progress {
     heartbeats: u64,
 }
 
-struct Secret(Hmac<Sha256>);
+#[derive(Clone, PartialEq)]
+struct Secret(Vec<u8>);
 
 impl Secret {
     fn parse(text: &str) -> Option<Self> {
         let bytes = BASE64_STANDARD.decode(text.strip_prefix("whsec_").unwrap_or(text)).ok()?;
-        (bytes.len() >= MIN_SECRET_BYTES)
-            .then(|| Self(Hmac::new_from_slice(&bytes).expect("it takes any length")))
+        (bytes.len() >= MIN_SECRET_BYTES).then_some(Self(bytes))
     }
 
     fn sign(&self, id: &str, timestamp: u64, body: &str) -> String {
-        let tag = self.0.clone().chain_update(format!("{id}.{timestamp}.{body}")).finalize();
+        let hmac = Hmac::<Sha256>::new_from_slice(&self.0).expect("it takes any length");
+        let tag = hmac.chain_update(format!("{id}.{timestamp}.{body}")).finalize();
         format!("v1,{}", BASE64_STANDARD.encode(tag.into_bytes()))
     }
 }
 
-impl Webhook {
-    pub async fn new(gateway: &Gateway, caller: &Caller, config: &WebhookConfig) -> anyhow::Result<Self> {
+impl Webhooks {
+    pub fn new(gateway: Gateway) -> Self {
+        Self { gateway, running: BTreeMap::new(), tasks: JoinSet::new() }
+    }
+
+    /// Runs just those of these callers. One whose caller or route has changed begins again from its stored progress.
+    pub fn set(&mut self, callers: &[Caller], endpoints: &BTreeMap<String, Endpoint>) {
+        while self.tasks.try_join_next().is_some() {}
+        let mut before = std::mem::take(&mut self.running);
+        for caller in callers {
+            let Some(endpoint) = endpoints.get(caller.id()) else { continue };
+            let running = match before.remove(caller.id()) {
+                Some(same) if (&same.caller, &same.route) == (caller, &endpoint.route) => same,
+                other => {
+                    other.inspect(|other| other.task.abort());
+                    self.start(caller.clone(), endpoint.clone())
+                }
+            };
+            let secrets = &endpoint.secrets;
+            running.secrets.send_if_modified(|old| std::mem::replace(old, secrets.clone()) != *secrets);
+            self.running.insert(caller.id().into(), running);
+        }
+        before.into_values().for_each(|gone| gone.task.abort());
+    }
+
+    fn start(&mut self, caller: Caller, endpoint: Endpoint) -> Running {
+        let (sender, secrets) = watch::channel(endpoint.secrets.clone());
+        let (gateway, own, route) = (self.gateway.clone(), caller.clone(), endpoint.route.clone());
+        let task = self.tasks.spawn(async move {
+            loop {
+                match Webhook::new(&gateway, &own, &endpoint, secrets.clone()).await {
+                    Ok(webhook) if endpoint.route.day_ends => {
+                        return tokio::join!(webhook.run(), webhook.post_day_ends()).0;
+                    }
+                    Ok(webhook) => return webhook.run().await,
+                    Err(error) => tracing::error!(caller = own.name(), "cannot start a webhook: {error:#}"),
+                }
+                count_failure(&gateway, &own);
+                if timeout(TAKEOVER, gateway.stopping()).await.is_ok() {
+                    return;
+                }
+            }
+        });
+        Running { caller, route, secrets: sender, task }
+    }
+
+    /// Has those whose receivers said that they are gone try again.
+    pub fn revive(&self) {
+        self.running.values().for_each(|running| running.secrets.send_modify(|_| ()));
+    }
+
+    /// Waits until each has stopped, which it does with the gateway.
+    pub async fn finish(mut self) {
+        while self.tasks.join_next().await.is_some() {}
+    }
+}
+
+impl Endpoint {
+    pub fn read(config: &WebhookConfig) -> anyhow::Result<Self> {
         let url: Url = config.url.parse().context("its `url` is not one")?;
         let is_local = url.host_str().is_some_and(is_loopback);
         ensure!(
             url.scheme() == "https" || (url.scheme() == "http" && is_local),
             "payments' details would cross the network in the clear; use an https:// URL"
         );
-        let secret = Secret::parse(read_text(&config.secret_file)?.trim()).with_context(|| {
+        let text = read_text(&config.secret_file)?;
+        let secrets: Option<Vec<_>> = text.split_whitespace().map(Secret::parse).collect();
+        let secrets = secrets.filter(|secrets| !secrets.is_empty()).with_context(|| {
             let file = config.secret_file.display();
             format!("{file} must hold {MIN_SECRET_BYTES} or more bytes in Base64, as `openssl rand -base64 32` gives")
         })?;
@@ -107,12 +213,32 @@ impl Webhook {
             config.batch.is_none_or(|it| (1..=MAX_BATCH).contains(&it)),
             "its `batch` is from 1 to {MAX_BATCH}"
         );
-        let skipped = Cursor::read(config.after, gateway.network())?;
+        Ok(Self {
+            route: Route { url, after: config.after, batch: config.batch, day_ends: config.day_ends },
+            secrets,
+        })
+    }
+
+    /// Gives the cursor up to which events are skipped, unless this gateway does not know it.
+    pub async fn check(&self, gateway: &Gateway) -> anyhow::Result<Cursor> {
+        let skipped = Cursor::read(self.route.after, gateway.network())?;
         ensure!(
             !numbers::is_lost(gateway.store(), skipped).await?,
             "its `after` is a cursor of an earlier release, which this store does not have; replace it with the `cursor` that \
              /v1/events now gives the last event to skip"
         );
+        Ok(skipped)
+    }
+}
+
+impl Webhook {
+    async fn new(
+        gateway: &Gateway,
+        caller: &Caller,
+        endpoint: &Endpoint,
+        secrets: watch::Receiver<Vec<Secret>>,
+    ) -> anyhow::Result<Self> {
+        let skipped = endpoint.check(gateway).await?;
         // Events go only where the configuration says.
         let http = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).no_proxy();
         Ok(Self {
@@ -120,15 +246,15 @@ impl Webhook {
             caller: caller.clone(),
             records: gateway.records("webhooks"),
             http: http.build()?,
-            url,
-            secret,
+            url: endpoint.route.url.clone(),
+            secrets,
             skipped,
-            batch: config.batch,
+            batch: endpoint.route.batch,
         })
     }
 
     /// Returns once the gateway is stopping, and the progress is stored.
-    pub async fn run(self) {
+    async fn run(&self) {
         let mut pause = Duration::ZERO;
         loop {
             let turn = tokio::select! {
@@ -137,7 +263,7 @@ impl Webhook {
             };
             if let Err(error) = async { self.take_turn(turn?, &mut pause).await }.await {
                 tracing::warn!(caller = self.caller.name(), %error, "a webhook is held up");
-                self.count_failure();
+                count_failure(&self.gateway, &self.caller);
             }
             pause = pause.max(FIRST_RETRY);
         }
@@ -285,8 +411,13 @@ impl Webhook {
                 cursor = events[0].cursor.0,
                 "a webhook failed: {error:#}"
             );
-            self.count_failure();
+            count_failure(&self.gateway, &self.caller);
             *pause = (2 * *pause).clamp(FIRST_RETRY, LAST_RETRY);
+            if let Some(refusal) = error.downcast_ref()
+                && self.wait_as_told(refusal, *pause).await
+            {
+                continue;
+            }
             if began.elapsed() >= TAKEOVER {
                 *pause = TAKEOVER.max(*pause);
                 return Ok(None);
@@ -297,27 +428,56 @@ impl Webhook {
         Ok(Some(post.events))
     }
 
-    fn count_failure(&self) {
-        let labels = [("caller", self.caller.name().into())];
-        self.gateway.metrics().webhook_failures.get_or_create(&labels).inc();
+    /// Waits for as long as the receiver asked and at least for the `pause`, or says that it did not ask.
+    async fn wait_as_told(&self, refusal: &Refusal, pause: Duration) -> bool {
+        if refusal.status == StatusCode::GONE {
+            let advice = "a webhook's receiver is gone, so it is called once an hour; change its `url`, or send SIGHUP to try now";
+            tracing::error!(caller = self.caller.name(), "{advice}");
+            let mut revived = self.secrets.clone();
+            revived.mark_unchanged();
+            _ = timeout(LONGEST_WAIT, revived.changed()).await;
+            return true;
+        }
+        let Some(asked) = refusal.retry_after else { return false };
+        sleep(asked.clamp(pause, LONGEST_WAIT)).await;
+        true
     }
 
     async fn post(&self, id: &str, body: &str) -> anyhow::Result<()> {
         let timestamp = Duration::from_micros(epochal_client::now().0).as_secs();
+        let signatures = Vec::from_iter(self.secrets.borrow().iter().map(|it| it.sign(id, timestamp, body)));
         let request = self
             .http
             .post(self.url.clone())
             .header("content-type", "application/json")
             .header("webhook-id", id)
             .header("webhook-timestamp", timestamp)
-            .header("webhook-signature", self.secret.sign(id, timestamp, body))
+            .header("webhook-signature", signatures.join(" "))
             .body(body.to_owned());
         // A URL may hold a secret, so it stays out of the log.
         let answer = within(POST_TIMEOUT, request.send()).await.context("no answer came in time")?;
-        let status = answer.map_err(reqwest::Error::without_url)?.status();
-        ensure!(status.is_success(), "the answer was {status}");
+        let answer = answer.map_err(reqwest::Error::without_url)?;
+        let retry_after = answer.headers().get(RETRY_AFTER).and_then(|it| read_wait(it.to_str().ok()?));
+        ensure!(answer.status().is_success(), Refusal { status: answer.status(), retry_after });
         Ok(())
     }
+}
+
+fn count_failure(gateway: &Gateway, caller: &Caller) {
+    gateway.metrics().webhook_failures.get_or_create(&[("caller", caller.name().into())]).inc();
+}
+
+/// `Retry-After` gives seconds or a date.
+fn read_wait(text: &str) -> Option<Duration> {
+    let until = || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
+    text.parse().map(Duration::from_secs).ok().or_else(until)
+}
+
+#[test]
+fn a_wait_is_given_in_seconds_or_as_a_date() {
+    let in_a_minute = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(61));
+    assert!((50..=61).contains(&read_wait(&in_a_minute).unwrap().as_secs()));
+    assert_eq!(["20", "-1", "soon"].map(read_wait), [Some(Duration::from_secs(20)), None, None]);
 }
 
 #[test]

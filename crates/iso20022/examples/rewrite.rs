@@ -4,8 +4,7 @@ use epochal_iso20022::*;
 use epochal_protocol::{AccountId, MemberId, Movement, MovementKind, PaymentId, Position, Reference, Time};
 use serde_json::json;
 
-const DAYS: epochal_protocol::BusinessDays =
-    epochal_protocol::BusinessDays { day_seconds: 86_400, cutoff_seconds: 0 };
+const DAYS: epochal_protocol::BusinessDays = epochal_protocol::BusinessDays::in_utc(0);
 
 fn main() {
     let stamp = Stamp { id: "P1-0".into(), time: Time(1_800_000_000_000_000) };
@@ -73,7 +72,7 @@ fn consequences(stamp: &Stamp, payment: &Transaction) -> [String; 5] {
         (report, entries)
     };
     let (ids, reason) = (payment.ids(), Reason::new("AC04", "closed"));
-    let returned = Transaction::plain_return(stamp, DAYS, &ids, unit, 5, &reason).unwrap();
+    let returned = Transaction::plain_return(stamp, &DAYS, &ids, unit, 5, &reason).unwrap();
     let status = Status { ids, state: State::Settled, reasons: vec![reason], line: Some(stamp.clone()) };
     [
         stamp.business_header(payment.kind().name(), &bank, &bank),

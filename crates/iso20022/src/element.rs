@@ -27,7 +27,11 @@ impl Element {
 
     /// Appends a child, if there is one.
     pub fn with(mut self, child: impl Into<Option<Element>>) -> Self {
-        self.children.extend(child.into());
+        if let Some(child) = child.into() {
+            // Most elements have one child, and a list would take room for four.
+            self.children.reserve_exact(usize::from(self.children.is_empty()));
+            self.children.push(child);
+        }
         self
     }
 

@@ -1,4 +1,4 @@
-//! Reads, checks and writes the ISO 20022 messages that the gateway speaks. `docs/iso20022.md` is the guide.
+//! Reads, checks and writes the ISO 20022 messages that the gateway speaks. `docs/pay/iso20022.md` is the guide.
 //!
 //! It has no clock and no socket. A message is kept as a tree of texts, so every element that a bank sends reaches the other
 //! bank, and no amount is ever a floating-point number.
@@ -40,7 +40,7 @@ pub use answer::answer_report;
 pub use flaw::Flaw;
 pub use kind::Kind;
 pub use message::{Message, Refused, Unreadable};
-pub use statement::{Booking, Report};
+pub use statement::{Booking, DayPage, Report};
 pub use status::{Ids, Posting, Reason, State, Status, refusal, status_report};
 pub use transaction::Transaction;
 pub use values::{Bic, Stamp, Uetr, Unit};

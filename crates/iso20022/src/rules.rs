@@ -1,6 +1,6 @@
 //! ISO 20022's rules across the elements of one transaction, which no schema can state. `groups` has those about groups.
 //!
-//! `docs/iso20022-elements.md` lists them. Each comment gives the name that ISO's message definition has for the rule.
+//! `docs/reference/iso20022-elements.md` lists them. Each comment gives the name that ISO's message definition has for the rule.
 
 use crate::element::Element;
 use crate::flaw::Flaw;

@@ -3,7 +3,7 @@
 //! The ledger takes a hold out of the payer's balance when it is placed. A bank books it when it is accepted. So the booked
 //! balance here is the ledger's balance and what is on hold, and a hold that was rejected or expired is no entry.
 
-use epochal_protocol::{AccountId, BusinessDays, Movement, MovementKind, PaymentId, Time};
+use epochal_protocol::{AccountId, BusinessDays, Date, Movement, MovementKind, PaymentId, Time};
 
 use crate::element::Element;
 use crate::transaction::Transaction;
@@ -24,6 +24,28 @@ pub struct Booking {
     pub payment: Option<Transaction>,
 }
 
+/// Which part of which business day a statement is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DayPage {
+    /// The day.
+    pub date: Date,
+    /// From 1.
+    pub number: usize,
+    /// How many pages the day has.
+    pub count: usize,
+}
+
+impl DayPage {
+    /// The number of a day's statement, which is one above the day before's. It needs no memory, so every gateway gives the same.
+    pub fn sequence(date: Date) -> u32 {
+        date.0
+    }
+
+    fn is_last(self) -> bool {
+        self.number == self.count
+    }
+}
+
 /// A statement or a notification. Its totals come before its entries, and a day may have millions of those. So each line is first
 /// [counted](Self::count), and its [entry](Self::write_entry) is written later, between the two halves of the rest.
 pub struct Report {
@@ -37,6 +59,7 @@ pub struct Report {
     totals: [(u64, u128); 2],
     /// Whether some amount was too large or too fine for ISO 20022.
     is_unfit: bool,
+    page: Option<DayPage>,
 }
 
 impl Report {
@@ -44,7 +67,23 @@ impl Report {
     pub fn new(account: AccountId, unit: Unit, days: BusinessDays, balance: u64, held: u64) -> Self {
         let (available, held) = (i128::from(balance), i128::from(held));
         let (opening, totals) = (available + held, [(0, 0); 2]);
-        Self { account, unit, days, opening, available, held, totals, is_unfit: unit.number(0).is_none() }
+        Self {
+            account,
+            unit,
+            days,
+            opening,
+            available,
+            held,
+            totals,
+            is_unfit: unit.number(0).is_none(),
+            page: None,
+        }
+    }
+
+    /// The same as a page of a business day's statement, if it is one.
+    #[must_use]
+    pub fn on(self, page: Option<DayPage>) -> Self {
+        Self { page, ..self }
     }
 
     /// By how much a movement changes the booked balance. It is an entry unless that is zero.
@@ -128,7 +167,7 @@ impl Report {
             .with(side)
             .with_text("Sts/Cd", "BOOK")
             .with(Element::leaf("BookgDt/DtTm", date_time(*time)))
-            .with(Element::leaf("ValDt/Dt", business_date(self.days, *time)))
+            .with(Element::leaf("ValDt/Dt", business_date(&self.days, *time)))
             .with_text("AcctSvcrRef", &*id)
             .with(Element::new("BkTxCd").with(domain).with_text("Prtry/Cd", movement.kind.name()))
             .with(Element::new("NtryDtls").with(details));
@@ -138,19 +177,25 @@ impl Report {
     /// What comes before and after the entries of a period's camt.053. Its last balances are interim ones unless the period is over. Returns `None` if ISO 20022
     /// cannot state one of the amounts.
     pub fn statement(&self, stamp: &Stamp, [from, to]: [Time; 2], is_over: bool) -> Option<[String; 2]> {
-        let balance = |code, amount: i128, time| {
+        // A balance between two pages is marked as an intermediate one.
+        let balance = |code, amount: i128, time, is_between: bool| {
+            let kind =
+                Element::leaf("Tp/CdOrPrtry/Cd", code).with_text("SubTp/Cd", is_between.then_some("INTM"));
             let amount = self.unit.amount("Amt", amount.try_into().ok()?)?;
-            let balance =
-                Element::leaf("Bal/Tp/CdOrPrtry/Cd", code).with(amount).with_text("CdtDbtInd", "CRDT");
-            Some(balance.with(Element::leaf("Dt/DtTm", date_time(time))))
+            let when = match self.page {
+                Some(page) => Element::leaf("Dt/Dt", page.date.to_string()),
+                None => Element::leaf("Dt/DtTm", date_time(time)),
+            };
+            Some(Element::new("Bal").with(kind).with(amount).with_text("CdtDbtInd", "CRDT").with(when))
         };
+        let (follows, goes_on) = self.page.map_or((false, false), |page| (page.number > 1, !page.is_last()));
         let [booked, available] = if is_over { ["CLBD", "CLAV"] } else { ["ITBD", "ITAV"] };
         let parts = vec![
             Element::leaf("FrToDt/FrDtTm", date_time(from)).with(Element::leaf("ToDtTm", date_time(to))),
             self.account(),
-            balance("OPBD", self.opening, from)?,
-            balance(booked, self.available + self.held, to)?,
-            balance(available, self.available, to)?,
+            balance("OPBD", self.opening, from, follows)?,
+            balance(booked, self.available + self.held, to, goes_on)?,
+            balance(available, self.available, to, goes_on)?,
         ];
         self.finish(["camt.053.001.08", "BkToCstmrStmt", "Stmt"], stamp, parts)
     }
@@ -180,8 +225,19 @@ impl Report {
         let summary = Element::leaf("TxsSummry/TtlNtries/NbOfNtries", (credits.0 + debits.0).to_string())
             .with(total("TtlCdtNtries", credits))
             .with(total("TtlDbtNtries", debits));
+        // The pages of one statement share its id.
+        let id = self.page.map_or_else(|| stamp.id.clone(), |page| format!("{}-{}", self.account, page.date));
+        let pagination = self.page.map(|page| {
+            Element::new(if report == "Stmt" { "StmtPgntn" } else { "NtfctnPgntn" })
+                .with(Element::leaf("PgNb", page.number.to_string()))
+                .with(Element::leaf("LastPgInd", page.is_last().to_string()))
+        });
         let content = Element::new(report)
-            .with_text("Id", &*stamp.id)
+            .with_text("Id", &*id)
+            .with(pagination)
+            .with(
+                self.page.map(|page| Element::leaf("ElctrncSeqNb", DayPage::sequence(page.date).to_string())),
+            )
             .with(Element::leaf("CreDtTm", date_time(stamp.time)))
             .with_all(parts)
             .with(summary);

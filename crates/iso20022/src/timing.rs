@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use chrono::{DateTime, FixedOffset, NaiveDate, NaiveTime, TimeDelta};
-use epochal_protocol::{BusinessDays, Time};
+use epochal_protocol::{BusinessDays, Date, Time};
 
 use crate::flaw::Flaw;
 use crate::transaction::Transaction;
@@ -19,14 +19,16 @@ const FROM: &str = "SttlmTmReq/FrTm";
 const UNTIL: [&str; 3] = ["SttlmTmReq/RjctTm", "SttlmTmReq/TillTm", "SttlmTmReq/CLSTm"];
 
 impl Transaction {
-    /// The earliest of the payment's time limits, if it has any. `seconds` is one that its sender gave beside the message.
+    /// The earliest of the payment's time limits, if it has any. `seconds` is one that its sender gave beside the message, and `most`
+    /// is the scheme's.
     ///
     /// Seconds count from the message's own time. An instant payment that says when it was accepted has ten by default.
-    pub fn time_limit(&self, seconds: Option<u32>) -> Result<Option<Time>, Flaw> {
+    pub fn time_limit(&self, seconds: Option<u32>, most: Option<u32>) -> Result<Option<Time>, Flaw> {
         let is_instant =
             self.text("PmtTpInf/LclInstrm/Cd") == Some("INST") && self.text(ACCEPTED_AT).is_some();
         let mut limits = Vec::new();
-        if let Some(seconds) = seconds.or(is_instant.then_some(INSTANT_SECONDS)) {
+        if let Some(seconds) = seconds.or(is_instant.then_some(INSTANT_SECONDS)).into_iter().chain(most).min()
+        {
             limits.push(ledger_time(self.own_time()?) + Duration::from_secs(seconds.into()));
         }
         Ok(limits.into_iter().chain(self.requested_limit()?).min())
@@ -42,9 +44,10 @@ impl Transaction {
     }
 
     /// The time before which it must not settle, if it has one, and its flaw for as long as that has not come.
-    pub fn earliest(&self, days: BusinessDays) -> Result<Option<(Time, Flaw)>, Flaw> {
-        let day =
-            self.settlement_date()?.map(|date| days.start_of(date.to_epoch_days().max(0).unsigned_abs()));
+    pub fn earliest(&self, days: &BusinessDays) -> Result<Option<(Time, Flaw)>, Flaw> {
+        let day = self
+            .settlement_date()?
+            .map(|date| days.start_of(Date(date.to_epoch_days().max(0).unsigned_abs())));
         let bounds =
             [(day, SETTLEMENT_DATE, "that business day"), (self.time_of_day(FROM)?, FROM, "that time")];
         let latest = bounds.into_iter().filter_map(|(time, path, what)| Some((time?, path, what))).max();
@@ -147,21 +150,29 @@ mod tests {
             (DATED.replace("08", "06") + &asking("RjctTm", "12:00:00Z"), None, Some("06T12:00:00")),
         ];
         for (times, seconds, limit) in cases {
-            assert_eq!(payment(&times).time_limit(seconds), Ok(limit.map(at)), "{times}");
+            assert_eq!(payment(&times).time_limit(seconds, None), Ok(limit.map(at)), "{times}");
         }
+        let under_scheme = |times, seconds| payment(times).time_limit(seconds, Some(20)).unwrap();
+        assert_eq!(under_scheme(DATED, None), Some(at("08T09:30:20")));
+        assert_eq!(under_scheme(DATED, Some(60)), Some(at("08T09:30:20")));
+        assert_eq!(under_scheme(accepted, None), Some(at("08T09:00:10.5")));
     }
 
     #[test]
     fn a_limit_that_depends_on_a_time_with_no_zone_is_refused() {
         for times in [asking("RjctTm", "12:00:00"), "<AccptncDtTm>2027-01-08T10:00:00</AccptncDtTm>".into()] {
-            assert_eq!(payment(&times).time_limit(None).map_err(|flaw| flaw.code), Err("DT01"), "{times}");
+            assert_eq!(
+                payment(&times).time_limit(None, None).map_err(|flaw| flaw.code),
+                Err("DT01"),
+                "{times}"
+            );
         }
     }
 
     #[test]
     fn a_date_begins_at_the_cut_off_before_it() {
-        let days = BusinessDays { day_seconds: 86_400, cutoff_seconds: 18 * 3_600 };
-        let earliest = |times: &str| payment(times).earliest(days).unwrap().map(|(time, _)| time);
+        let days = BusinessDays::in_utc(18 * 3_600);
+        let earliest = |times: &str| payment(times).earliest(&days).unwrap().map(|(time, _)| time);
         assert_eq!(earliest(""), None);
         assert_eq!(earliest(DATED), Some(at("07T18:00:00")));
         assert_eq!(earliest(&(DATED.to_owned() + &asking("FrTm", "07:00:00Z"))), Some(at("08T07:00:00")));

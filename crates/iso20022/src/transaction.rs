@@ -70,7 +70,7 @@ impl Transaction {
     /// ISO 20022 cannot state the amount.
     pub fn plain_return(
         stamp: &Stamp,
-        days: BusinessDays,
+        days: &BusinessDays,
         original: &Ids,
         unit: Unit,
         amount: u64,
@@ -200,6 +200,12 @@ impl Transaction {
         named.or(self.head.text_at("Assgnmt/Assgne/Agt/FinInstnId/BICFI")).map(Bic::new)
     }
 
+    /// The bank that a payment is from, if it names that by a BIC: the last agent on the way from the debtor.
+    pub fn first_agent(&self) -> Option<Bic> {
+        let agent = ["InstgAgt", "DbtrAgt", "Dbtr"].into_iter().find_map(|name| self.body.get(name))?;
+        agent.text_at("FinInstnId/BICFI").map(Bic::new)
+    }
+
     /// The bank that a payment is for, and the element that names it: the first agent on the way to the creditor.
     pub fn next_agent(&self) -> Result<(Bic, &'static str), Flaw> {
         if self.envelope.is_payee_in_doubt && self.body.get("InstdAgt").is_none() {
@@ -218,7 +224,7 @@ impl Transaction {
     pub fn address(&mut self, from: &Bic, to: &Bic) -> Result<(), Flaw> {
         for (bank, instructs, assigns) in [(from, "InstgAgt", "Assgnr"), (to, "InstdAgt", "Assgne")] {
             let assignment = self.head.get("Assgnmt");
-            if assignment.is_none() {
+            if assignment.is_none() && self.body.get(instructs).is_none() {
                 self.kind.layout().shape.fill(&mut self.body, [bank.agent(instructs)]);
             }
             let places = [(Some(&self.body), instructs), (Some(&self.body), assigns), (assignment, assigns)];

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use chrono::{DateTime, NaiveDate, SecondsFormat};
+use chrono::{DateTime, SecondsFormat};
 use compact_str::CompactString;
 use epochal_protocol::{BusinessDays, Currency, MemberId, Reference, Time};
 use uuid::{Builder, Uuid, Variant};
@@ -155,10 +155,6 @@ pub fn date_time(time: Time) -> String {
 }
 
 /// The date of the business day that a time is in.
-pub fn business_date(days: BusinessDays, time: Time) -> String {
-    i32::try_from(days.day_of(time).date)
-        .ok()
-        .and_then(NaiveDate::from_epoch_days)
-        .unwrap_or_default()
-        .to_string()
+pub fn business_date(days: &BusinessDays, time: Time) -> String {
+    days.day_of(time).date.to_string()
 }

@@ -1,4 +1,4 @@
-//! What the gateway does with each element: the table of `docs/iso20022-elements.md`, which is read here.
+//! What the gateway does with each element: the table of `docs/reference/iso20022-elements.md`, which is read here.
 //!
 //! Users and the code share that one table, so an element is refused just if the page says so. Every element that `shape` lets
 //! through has a row, which the tests below check. `check` compares the rows with the official schemas.
@@ -9,7 +9,7 @@ use crate::element::Element;
 use crate::flaw::Flaw;
 use crate::kind::Kind;
 
-const PAGE: &str = include_str!("../../../docs/iso20022-elements.md");
+const PAGE: &str = include_str!("../../../docs/reference/iso20022-elements.md");
 /// ISO's code for a transaction that is not supported.
 pub const UNSUPPORTED: &str = "AG03";
 

@@ -33,6 +33,9 @@ struct Builder {
     /// Whether no byte order mark names the encoding, and another encoding would read the bytes as other text.
     is_taken_for_utf8: bool,
     open: Vec<Element>,
+    /// The finished children of all the open elements, and where those of each begin. So a list is allocated once, at its length.
+    finished: Vec<Element>,
+    starts: Vec<usize>,
     /// The namespace of the document, and its depth while it is open.
     namespace: String,
     document_depth: Option<usize>,
@@ -103,6 +106,7 @@ impl Builder {
     fn start(&mut self, namespace: &str, tag: &BytesStart) -> Result<(), Problem> {
         let (name, depth) = (tag.local_name().into_inner(), self.open.len());
         self.open.push(Element { name: name.into(), ..Element::default() });
+        self.starts.push(self.finished.len());
         if depth == MAX_DEPTH {
             return Err("it is nested too deeply".into());
         }
@@ -153,6 +157,7 @@ impl Builder {
 
     fn end(&mut self) {
         let mut element = self.open.pop().expect("the parser matches each end with a start");
+        element.children = self.finished.drain(self.starts.pop().expect("it was open")..).collect();
         let trimmed = element.text.trim_matches(SPACE);
         if trimmed.len() < element.text.len()
             && (trimmed.is_empty() && element.text.contains('\n')
@@ -165,8 +170,8 @@ impl Builder {
             (self.document, self.document_depth) = (Some(element), None);
         } else if self.document_depth.is_none() && element.name == "AppHdr" {
             self.business_headers.push(element);
-        } else if let Some(parent) = self.open.last_mut() {
-            parent.children.push(element);
+        } else if !self.open.is_empty() {
+            self.finished.push(element);
         }
     }
 }
@@ -191,22 +196,23 @@ pub fn write(element: &Element, out: &mut String) {
 
 /// Writes an element, and after its children whatever `more` does.
 pub fn write_round(element: &Element, out: &mut String, more: impl FnOnce(&mut String)) {
+    let (name, text) = (element.name.as_str(), element.text.as_str());
     out.push('<');
-    out.push_str(&element.name);
+    out.push_str(name);
     if let Some(currency) = &element.currency {
         out.extend([" Ccy=\"", &quick_xml::escape::escape(&**currency), "\""]);
     }
     out.push('>');
-    if element.text.bytes().any(|byte| matches!(byte, b'<' | b'>' | b'&' | b'\r')) {
+    if text.bytes().fold(false, |found, byte| found | matches!(byte, b'<' | b'>' | b'&' | b'\r')) {
         // A parser would read a bare carriage return as a line feed.
-        out.push_str(&partial_escape(&*element.text).replace('\r', "&#13;"));
-    } else {
-        out.push_str(&element.text);
+        out.push_str(&partial_escape(text).replace('\r', "&#13;"));
+    } else if !text.is_empty() {
+        out.push_str(text);
     }
     element.children.iter().for_each(|child| write(child, out));
     more(out);
     out.push_str("</");
-    out.push_str(&element.name);
+    out.push_str(name);
     out.push('>');
 }
 

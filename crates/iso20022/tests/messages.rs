@@ -243,13 +243,7 @@ fn a_statement_books_a_hold_when_it_is_accepted_and_counts_open_ones_in_its_bala
     use MovementKind::{Accept, Expire, Hold, Transfer};
     let (ours, theirs) = (AccountId(1), AccountId(2));
     let mut entries = String::new();
-    let mut report = Report::new(
-        ours,
-        euro(),
-        epochal_protocol::BusinessDays { day_seconds: 86_400, cutoff_seconds: 0 },
-        10_000,
-        300,
-    );
+    let mut report = Report::new(ours, euro(), epochal_protocol::BusinessDays::in_utc(0), 10_000, 300);
     for (nth, (kind, amount)) in
         (0..).zip([(Accept, 300), (Hold, 50), (Expire, 50), (Hold, 777), (Transfer, 1)])
     {

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use ed25519::KeypairBytes;
@@ -22,7 +22,7 @@ fn flawed(path: &Path, flaw: impl ToString) -> Error {
 pub fn read_file(path: &Path, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<SecretKey, Error> {
     let (mut file, mut bytes) =
         (File::open(path).map_err(|error| flawed(path, error))?, Zeroizing::default());
-    let mode = file.metadata().map_err(|error| flawed(path, error))?.permissions().mode();
+    let metadata = file.metadata().map_err(|error| flawed(path, error))?;
     let text = file
         .read_to_end(&mut bytes)
         .and_then(|_| secret::decode(&bytes))
@@ -38,7 +38,9 @@ pub fn read_file(path: &Path, ask: impl FnOnce(&str) -> io::Result<Secret>) -> R
             decrypt(passphrase.clone()).or_else(|_| decrypt(format!("\u{feff}{}", *passphrase).into()));
         return Ok(SecretKey::from_seed(&pair.map_err(|_| Error::WrongPassphrase(path.into()))?.secret_key));
     }
-    if mode & 0o077 != 0 {
+    // A mounted secret is root's, and its user can read it only by way of a group.
+    let is_lent = metadata.uid() == 0 && epochal_durable::is_private(&metadata);
+    if metadata.mode() & 0o077 != 0 && !is_lent {
         return Err(flawed(path, "other users can read this key; run `chmod 600` on it"));
     }
     if text.starts_with("-----BEGIN") {

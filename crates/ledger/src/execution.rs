@@ -6,54 +6,33 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_protocol::log_tree::{Frontier, NewNodes};
+use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{Record, address_of};
 use epochal_protocol::{
-    ClientId, Content, Domain, Entry, Epoch, Fenced, KeyRole, KeyTag, LedgerHead, Operation, Outcome,
-    Position, Refusal, Request, RequestId, Sender, Time, Transfer,
+    ClientId, Content, Entry, Epoch, Fenced, KeyRole, KeyTag, Operation, Outcome, Position, Refusal, Request,
+    RequestId, Sender, Time, Transfer,
 };
 
+use crate::block_hashing::{BlockHashing, Parent, Unhashed, grow_log_tree};
 use crate::context::{ExecutionContext, Failure, Verdict};
 use crate::eligibility::{self, Pass, Skip};
 use crate::epoch::disaster::{self, FreshKeys};
 use crate::epoch::{cosigners, evidence, history, roll_call};
+use crate::lists::FeedExtension;
 use crate::member::Offer;
 use crate::operations::{
-    accounts, clients, details, holds, keys, listings, motions, netting, nodes, returns, spending, stake,
-    supply,
+    accounts, availability, clients, details, holds, keys, listings, motions, netting, nodes, participants,
+    returns, spending, stake, supply,
 };
-use crate::postings::FeedGrowth;
 use crate::registry::REMOVED_FROM_VERSION;
 use crate::replay_window::ReplayWindow;
-use crate::state::{Damage, Effects, PageHashes};
-use crate::{key_books, lists, parallel, simd_hash, tags};
+use crate::state::Damage;
+use crate::{key_books, tags};
 
 /// How many requests, or transfers, have their records prefetched together: enough to keep a disk busy, and few enough that
 /// the records are still in the processor's caches when they are used.
 const STRIDE: usize = 256;
-
-/// The result of executing a block.
-#[derive(Clone, Debug)]
-pub struct Execution {
-    /// The ledger head after the block. Validators sign it in their votes.
-    pub ledger_head: LedgerHead,
-    /// The entries that the block appended to the log.
-    pub entries: Vec<Entry>,
-    /// The nodes that those entries added to the log's Merkle tree.
-    pub new_nodes: NewNodes,
-    /// The block's changes to the state.
-    pub effects: Effects,
-    /// The new hashes of the pages that it changed.
-    pub page_hashes: PageHashes,
-    /// What its entries added to the clients' feeds, in the order of the entries.
-    pub feeds: Vec<FeedGrowth>,
-    /// The requests that got no entry, by their index in the block.
-    pub skipped: Vec<(u32, Skip)>,
-    /// Whether the block has a request that is not a client's, or a step of the roll call, in which case the members, contacts or
-    /// roll call may have changed.
-    pub governs: bool,
-}
 
 /// A request that gets an entry. It has used its sequence, and has yet to be performed.
 struct Admitted<'a> {
@@ -106,25 +85,38 @@ impl<'a> Batch<'a> {
 pub struct Run<'a> {
     pub context: ExecutionContext<'a>,
     epoch: Epoch,
-    entries: Vec<Entry>,
-    /// The log tree before the block. The entries are added at the end, when they can be hashed together.
-    frontier: Frontier,
-    /// That tree with some of the entries, if a request has needed it.
+    /// Whether that epoch was open when the block began.
+    began_open: bool,
+    parent: Parent,
+    /// Where the parent ends.
+    after: Position,
+    pub entries: Vec<Entry>,
+    /// The log tree with some of the entries, if a request has needed it. All are added at the end, when they can be hashed together.
     grown: Option<Frontier>,
-    feeds: Vec<FeedGrowth>,
+    feeds: Vec<FeedExtension>,
+    /// The latest extension of the feeds, of this block or its parent, if the state lacks its writes.
+    unwritten: Option<FeedExtension>,
     skipped: Vec<(u32, Skip)>,
     governs: bool,
 }
 
 impl<'a> Run<'a> {
-    pub fn new(context: ExecutionContext<'a>, epoch: Epoch, frontier: Frontier) -> Self {
+    pub fn new(
+        context: ExecutionContext<'a>,
+        epoch: Epoch,
+        parent: Parent,
+        unwritten: Option<FeedExtension>,
+    ) -> Self {
         Self {
+            began_open: epoch == context.registry.header.epoch,
             context,
             epoch,
+            after: parent.position(),
+            parent,
             entries: Vec::new(),
-            frontier,
             grown: None,
             feeds: Vec::new(),
+            unwritten,
             skipped: Vec::new(),
             governs: false,
         }
@@ -162,7 +154,16 @@ impl<'a> Run<'a> {
     }
 
     fn extend_feeds(&mut self) -> Result<(), Damage> {
-        lists::extend_feeds(&mut self.context).map(|growth| self.feeds.push(growth))
+        self.write_feeds();
+        let extension = FeedExtension::begin(&mut self.context)?;
+        self.feeds.push(self.unwritten.insert(extension).clone());
+        Ok(())
+    }
+
+    fn write_feeds(&mut self) {
+        if let Some(extension) = self.unwritten.take() {
+            self.context.state.write_late(&extension.writes());
+        }
     }
 
     /// Has the directory name the removed members, from the first entry of protocol version 4 on. `version` is the block's.
@@ -259,22 +260,49 @@ impl<'a> Run<'a> {
         eligibility::judge(&self.context.registry, self.context.state, request, self.context.time)
     }
 
-    /// Ends the block in the state, and computes the new ledger head. `before` is the head that the block
-    /// started from, with the block's own epoch and time.
-    pub fn finish(self, before: LedgerHead) -> Execution {
-        let Self { context, entries, frontier, feeds, skipped, governs, .. } = self;
-        meter::note(Usage::UpdateTrees(entries.len()));
-        let ((effects, state_root), new_nodes) =
-            parallel::join(|| context.state.end_block(), entries.len(), || grow_log_tree(frontier, &entries));
-        let ledger_head = LedgerHead {
-            position: Position(new_nodes.after().leaves()),
-            log_root: if entries.is_empty() { before.log_root } else { new_nodes.after().root() },
-            state_root,
-            effects_hash: effects.extend_hash(before.position, &before.effects_hash),
-            ..before
+    /// Ends the block in the state. Returns what is left to do, and any extension of the feeds whose writes the state lacks.
+    /// Unless the hashing `is_for_another_thread`, the feeds and the leaves are hashed here, which saves copying them.
+    pub fn end(mut self, is_for_another_thread: bool) -> (BlockHashing, Option<FeedExtension>) {
+        if !is_for_another_thread {
+            self.write_feeds();
+        }
+        let Self { context, epoch, began_open, parent, entries, feeds, unwritten, skipped, governs, .. } =
+            self;
+        let (stamp, registry) = (began_open.then_some((epoch, context.time)), context.registry);
+        let (state, pending) = (context.state.end_unhashed(is_for_another_thread), unwritten.clone());
+        (
+            BlockHashing::new(Unhashed {
+                parent,
+                stamp,
+                registry,
+                entries,
+                state,
+                feeds,
+                unwritten,
+                skipped,
+                governs,
+            }),
+            pending,
+        )
+    }
+
+    /// Executes and hashes the first block of a log, in a state that will not be used again.
+    #[cfg(test)]
+    pub fn alone(context: ExecutionContext<'a>, requests: &[Request]) -> crate::block_hashing::Execution {
+        let (epoch, position, time, zero) =
+            (Epoch(1), Position(0), context.time, epochal_protocol::Hash::ZERO);
+        let ledger_head = epochal_protocol::LedgerHead {
+            epoch,
+            position,
+            time,
+            log_root: zero,
+            state_root: zero,
+            effects_hash: zero,
         };
-        let page_hashes = context.state.take_page_hashes();
-        Execution { ledger_head, entries, new_nodes, effects, page_hashes, feeds, skipped, governs }
+        let tip = crate::snapshot::Tip { ledger_head, frontier: Frontier::default() };
+        let mut run = Self::new(context, epoch, Parent::Finished(Box::new(tip)), None);
+        run.execute(requests).unwrap();
+        run.end(false).0.take().1.execution
     }
 
     /// Whether the block's epoch is still open. The closing entry can end it partway through a block.
@@ -379,18 +407,17 @@ impl<'a> Run<'a> {
     /// The log tree with the block's entries so far. The one before the block would not do, since a replay may divide
     /// the block anywhere. However often this is called, it hashes each entry once.
     fn log_so_far(&mut self) -> Frontier {
-        let grown = self.grown.take().unwrap_or_else(|| self.frontier.clone());
-        let new = &self.entries[(grown.leaves() - self.frontier.leaves()) as usize..];
+        let grown = self.grown.take().unwrap_or_else(|| self.parent.tip().frontier);
+        let new = &self.entries[(grown.leaves() - self.after.0) as usize..];
         self.grown.insert(grow_log_tree(grown, new).after().clone()).clone()
     }
 
     /// Appends the end of the business day, if this is the first block at or after its cut-off. A day in which
     /// there was no block at all gets no entry of its own.
     fn end_day(&mut self) {
-        let (cutoff, now) = (self.context.registry.header.cutoff, self.context.time);
+        let (cutoff, now) = (self.context.registry.header.day_ends(), self.context.time);
         if now >= cutoff {
-            let header = &mut self.context.edit().header;
-            header.cutoff = header.rules.next_cutoff(now);
+            self.context.edit().begin_day(now);
             self.append(Content::DayEnd { cutoff });
         }
     }
@@ -419,15 +446,8 @@ impl<'a> Run<'a> {
     }
 
     fn next_position(&self) -> Position {
-        Position(self.frontier.leaves() + self.entries.len() as u64 + 1)
+        Position(self.after.0 + self.entries.len() as u64 + 1)
     }
-}
-
-/// The nodes that `entries` add to the log tree whose frontier is `before`.
-pub fn grow_log_tree(before: Frontier, entries: &[Entry]) -> NewNodes {
-    let join_pairs = |nodes: &[_]| simd_hash::join_pairs(Domain::LOG_NODE, nodes);
-    let hashes = parallel::map(entries.chunks(parallel::MIN_PART).collect(), simd_hash::hash_entries);
-    NewNodes::by_levels(before, hashes.concat(), join_pairs)
 }
 
 /// Marks a request's sequence as used, and counts a ring that a client borrows or returns against its member.
@@ -513,8 +533,17 @@ fn perform(
             spending::set_allowance(context, id, account, client, caps)
         }
         (Operator(id), SetAllowance { account, client, caps }) => {
-            let owner = accounts::read_members(context, id, account)?.owner;
-            spending::set_allowance(context, owner, account, client, caps)
+            accounts::allow_as_operator(context, id, account, client, caps)
+        }
+        (Client(id), SetSignedOff { participant, signed_off }) => {
+            let member = availability::check_speaks_for(context, id, participant.as_deref())?;
+            availability::set_signed_off(context, member, participant.as_deref(), signed_off)
+        }
+        (Operator(id), SetSignedOff { participant, signed_off }) => {
+            availability::set_signed_off(context, id, participant.as_deref(), signed_off)
+        }
+        (Operator(id), SetParticipantAccounts { bic, accounts }) => {
+            participants::set_accounts(context, id, &bic, &accounts, position)
         }
         (Operator(id), SetTreasury { client }) => spending::set_treasury(context, id, client),
         (Operator(id), RequireApproval { account, rule }) => {

@@ -77,4 +77,9 @@ impl Ledger {
     pub fn overseer(&self) -> Option<&epochal_protocol::Overseer> {
         self.committed().registry.profiles.overseer()
     }
+
+    /// The scheme's rules and participants.
+    pub fn scheme(&self) -> &epochal_protocol::Scheme {
+        &self.committed().registry.scheme
+    }
 }

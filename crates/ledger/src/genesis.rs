@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochal_protocol::limits::{MAX_CURRENCIES, MAX_DECIMALS, MAX_TERM_SECONDS};
+use epochal_protocol::limits::{MAX_CURRENCIES, MAX_DECIMALS, MAX_HOLD_SECONDS, MAX_TERM_SECONDS};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, RECORDS_PER_LEAF, Record};
 use epochal_protocol::{
     Account, AccountId, BlsSignature, Checkpoint, ClientId, Currency, CurrencyStatus, Domain, Epoch, Hash,
     Item, KEY_BOOKS_FROM_VERSION, LedgerHead, List, ListId, MemberId, NetworkId, Outcome, Position,
-    PublicKey, STAYS_FROM_VERSION, Slot, Stake, TAGS_FROM_VERSION, Time, VERSION, VotingKey, is_address,
-    is_name,
+    PublicKey, SCHEME_FROM_VERSION, STAYS_FROM_VERSION, Slot, Stake, TAGS_FROM_VERSION, Time, VERSION,
+    VotingKey, is_address, is_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -332,6 +332,30 @@ impl Genesis {
             self.term_seconds
                 .is_none_or(|seconds| self.version >= STAYS_FROM_VERSION && seconds <= MAX_TERM_SECONDS),
             "term_seconds takes `\"version\": {STAYS_FROM_VERSION}`, and may be at most {MAX_TERM_SECONDS}"
+        );
+        if let Some(cutoff) = &self.directory.cutoff {
+            demand!(
+                self.version >= SCHEME_FROM_VERSION,
+                "a cut-off in a time zone takes `\"version\": {SCHEME_FROM_VERSION}`"
+            );
+            demand!(
+                cutoff.is_sound() && self.rules.day_seconds == Rules::default().day_seconds,
+                "the directory's cut-off must be a time of day in a sound zone, and day_seconds must be 86400"
+            );
+        }
+        let GenesisDirectory { time_limit, largest_amounts, .. } = &self.directory;
+        demand!(
+            self.version >= SCHEME_FROM_VERSION || time_limit.is_none() && largest_amounts.is_empty(),
+            "a time limit or a largest amount takes `\"version\": {SCHEME_FROM_VERSION}`"
+        );
+        demand!(
+            time_limit.is_none_or(|seconds| (1..=MAX_HOLD_SECONDS).contains(&seconds)),
+            "the time limit is 1 to {MAX_HOLD_SECONDS} seconds"
+        );
+        let mut unlimited = BTreeSet::from_iter(self.currencies.iter().map(|it| it.currency));
+        demand!(
+            largest_amounts.iter().all(|it| unlimited.remove(&it.currency)),
+            "each largest amount must be in a listed currency, and no two in the same"
         );
         let takes_tags = self.version >= TAGS_FROM_VERSION.into();
         demand!(takes_tags || self.tags.is_none(), "tags take `\"version\": {TAGS_FROM_VERSION}`");

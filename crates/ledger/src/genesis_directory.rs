@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use epochal_protocol::limits::MAX_CREDENTIALS;
 use epochal_protocol::{
-    AccessRole, ApiEndpoint, ClientId, ENDORSED_FROM_VERSION, EncryptionKey, ListedCredential, MemberId,
-    Overseer, PublicKey, Refusal, is_bic,
+    AccessRole, ApiEndpoint, ClientId, Cutoff, CutoffChange, Date, ENDORSED_FROM_VERSION, EncryptionKey,
+    LargestAmount, ListedCredential, MemberId, Overseer, PublicKey, Refusal, is_bic,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::context::require;
 use crate::epoch::cosigners;
-use crate::operations::listings;
+use crate::operations::{listings, scheme};
 use crate::registry::Registry;
 
 /// The field `directory` of `genesis.json`.
@@ -22,6 +22,15 @@ pub struct GenesisDirectory {
     pub overseer: Option<Overseer>,
     /// What founders list, each at most once.
     pub members: Vec<GenesisListing>,
+    /// When business days end, in place of the rules' `cutoff_seconds`. It takes protocol version 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cutoff: Option<Cutoff>,
+    /// The scheme's [time limit](epochal_protocol::Scheme::time_limit). It takes protocol version 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time_limit: Option<u32>,
+    /// The scheme's largest amounts, each in a listed currency. They take protocol version 4.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub largest_amounts: Vec<LargestAmount>,
 }
 
 /// What one founder lists.
@@ -79,6 +88,16 @@ impl GenesisDirectory {
     }
 
     pub(crate) fn enter(&self, registry: &mut Registry) {
+        if let Some(cutoff) = self.cutoff.clone() {
+            registry.edit_scheme(|scheme| scheme.cutoffs = vec![CutoffChange { from: Date(0), cutoff }]);
+            registry.header.cutoff = registry.business_days().day_of(registry.header.since).period.end;
+        }
+        if self.time_limit.is_some() {
+            registry.edit_scheme(|scheme| scheme.time_limit = self.time_limit);
+        }
+        for &largest in &self.largest_amounts {
+            scheme::set_largest_amount(registry, largest.currency, Some(largest));
+        }
         if self.overseer.is_some() {
             registry.oversight_mut().overseer = self.overseer.clone();
         }

@@ -42,7 +42,10 @@ struct SlotState {
     /// The [day](Charge::day) on which its latest hold drew on an allowance, or 0.
     charged_day: u32,
     /// The member whose quota its latest hold counts against.
-    member: MemberId,
+    member: u16,
+    /// Whether its latest hold [drew on the owner's caps](Charge::owner_too) too.
+    charged_owner_too: bool,
+    _unused: u8,
     is_open: bool,
     /// The member of its latest hold's payee, if that hold is [counted](crate::hold_shares).
     payee: Option<u16>,
@@ -63,6 +66,8 @@ pub struct Charge {
     pub client: ClientId,
     /// The business day on which the hold was placed, as [`Self::day_of`] numbers it.
     pub day: u32,
+    /// Whether the account is another client's and was capped, so that the hold also drew on those caps.
+    pub owner_too: bool,
 }
 
 impl Charge {
@@ -100,9 +105,9 @@ impl HoldTable {
     /// The allowance on which a hold drew, if it did. The hold must be the latest of its slot.
     pub fn charge(&self, records: &mut impl Records, id: HoldId) -> Result<Option<Charge>, Damage> {
         let address = self.slot_in_use(id);
-        let SlotState { charged_day: day, .. } = records.gather(address, 1)?;
+        let SlotState { charged_day: day, charged_owner_too: owner_too, .. } = records.gather(address, 1)?;
         let Kept { charged, .. } = records.gather(address + 1, HOLD_RECORDS)?;
-        Ok(charged.map(|client| Charge { client, day }))
+        Ok(charged.map(|client| Charge { client, day, owner_too }))
     }
 
     /// Every open hold, in no useful order.
@@ -143,9 +148,10 @@ impl HoldTable {
         };
         self.open += 1;
         let (hold, address) = (with_id(id), self.slot_in_use(id));
-        let charged_day = charge.map_or(0, |charge| charge.day);
-        let payee = payee.map(|id| u16::try_from(id.0).expect("there are fewer members than that"));
-        let slot = SlotState { member, payee, is_open: true, charged_day, ..state.gather(address, 1)? };
+        let (charged_day, charged_owner_too) = charge.map_or((0, false), |it| (it.day, it.owner_too));
+        let short = |id: MemberId| u16::try_from(id.0).expect("there are fewer members than that");
+        let (member, payee, before) = (short(member), payee.map(short), state.gather(address, 1)?);
+        let slot = SlotState { member, payee, is_open: true, charged_day, charged_owner_too, ..before };
         write(state, address, &slot, 1)?;
         let salt = salt.map(|salt| salt.derive(address).as_chunks().0[0]).unwrap_or_default();
         let kept = Kept { hold, charged: charge.map(|charge| charge.client), salt };
@@ -181,7 +187,7 @@ impl HoldTable {
             self.sift(state, slot.place.into(), last)?;
         }
         self.write_ticket(state, self.open, Ticket { expires: Time(0), id: next })?;
-        Ok((slot.member, slot.payee.map(|id| MemberId(id.into()))))
+        Ok((MemberId(slot.member.into()), slot.payee.map(|id| MemberId(id.into()))))
     }
 
     fn slot(&self, id: HoldId) -> Option<u64> {

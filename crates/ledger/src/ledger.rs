@@ -3,6 +3,9 @@
 //! A validator executes a block before it votes, so that the vote covers the result. Such an execution is
 //! speculative until consensus commits the block or abandons it. Commits take executions from the bottom of the stack,
 //! and roll-backs from the top.
+//!
+//! A block is executed in two steps, which [`Ledger::execute`] takes together. [`Ledger::begin`] runs its rules, and
+//! [`Ledger::finish`] gives its hashes. In between, another thread may run its [`BlockHashing`], and more blocks may begin.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,27 +14,31 @@ use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{self, LeafProof};
 use epochal_protocol::{
     Account, AccountId, ClientId, CommitProof, CurrencyStatus, DIRECTORY_PAGE_LISTINGS, DIRECTORY_RECORD,
-    DirectoryPage, Entry, Epoch, FreezeProof, Hash, Hold, KeyTag, LedgerHead, List, ListId, MemberId,
-    PublicKey, RecordRange, Request, RequestId, Sender, Slot, SlotProof, Time,
+    DirectoryAnnex, DirectoryPage, Entry, Epoch, FreezeProof, Hash, Hold, KeyTag, LedgerHead, List, ListId,
+    MemberId, PublicKey, RecordRange, Request, RequestId, Scheme, Sender, Slot, SlotProof, Time,
 };
 
+use crate::block_hashing::{BlockHashing, Execution, Parent};
 use crate::context::ExecutionContext;
 use crate::eligibility::{self, Skip};
 use crate::epoch::disaster::{self, FreshKeys};
-use crate::execution::{Execution, Run};
+use crate::execution::Run;
 use crate::layout::Committed;
+use crate::lists::FeedExtension;
 use crate::operations::accounts::transfers_in;
 use crate::operations::clients::Client;
 use crate::registry::Registry;
 use crate::replay_window::ReplayWindow;
 use crate::salt::Salt;
-use crate::state::{Damage, PageFetch, PageIndex, PageSource, RECORDS_PER_PAGE, State};
+use crate::state::{Damage, PageFetch, PageIndex, PageSource, RECORDS_PER_PAGE, RootBuilder, State};
 use crate::tags::{self, TagAnswer, TagReadAhead};
 use crate::{Directory, DirectoryUpdate, Rules, Sequences, Snapshot, Tip, lists};
 
 /// A [`Directory`] may cache one page for every so many of the ledger's, or this many if that is more.
 const PAGES_PER_DIRECTORY_PAGE: usize = 16;
 const MIN_DIRECTORY_PAGES: usize = 1024;
+/// A number of records that no block writes, so that none is hashed on another thread.
+const NEVER: usize = usize::MAX;
 
 /// The state machine that executes blocks and answers reads.
 ///
@@ -39,8 +46,11 @@ const MIN_DIRECTORY_PAGES: usize = 1024;
 pub struct Ledger {
     state: State,
     committed: Snapshot,
-    /// Oldest first, one for each speculative layer of the state.
+    /// The speculative blocks that are finished, and then those that have only begun. Oldest first, one for each layer of the state.
     speculative: VecDeque<Snapshot>,
+    begun: VecDeque<(BlockHashing, Arc<Registry>)>,
+    /// What the newest block that has only begun adds to the feeds. The state has yet to get it.
+    unwritten: Option<FeedExtension>,
 }
 
 impl Ledger {
@@ -53,7 +63,17 @@ impl Ledger {
         tip: Tip,
         cache_bytes: usize,
     ) -> Result<Self, Damage> {
-        let mut state = State::open(source, page_hashes, cache_bytes, tip.ledger_head.position);
+        Self::open_with_tree(source, RootBuilder::of(page_hashes), tip, cache_bytes)
+    }
+
+    /// Like [`Self::open`], for a caller that has built the tree of the pages' hashes already.
+    pub fn open_with_tree(
+        source: Arc<dyn PageSource>,
+        tree: RootBuilder,
+        tip: Tip,
+        cache_bytes: usize,
+    ) -> Result<Self, Damage> {
+        let mut state = State::open_with_tree(source, tree, cache_bytes, tip.ledger_head.position);
         let LedgerHead { position, log_root, state_root, .. } = tip.ledger_head;
         if state.committed_root() != state_root || !tip.frontier.matches(position.0, &log_root) {
             return Err(Damage::new(format!(
@@ -61,7 +81,8 @@ impl Ledger {
             )));
         }
         let registry = Arc::new(Registry::load(&mut Committed(&mut state))?);
-        Ok(Self { state, committed: Snapshot { tip, registry }, speculative: VecDeque::new() })
+        let (speculative, begun) = Default::default();
+        Ok(Self { state, committed: Snapshot { tip, registry }, speculative, begun, unwritten: None })
     }
 
     /// Executes a block of `epoch` speculatively, on top of the earlier speculative blocks. The caller must have
@@ -71,16 +92,56 @@ impl Ledger {
     /// that consensus needs in order to commit the close cannot add to the log.
     ///
     /// # Panics
-    /// If the epoch before `epoch` has not closed.
+    /// If the epoch before `epoch` has not closed, or an earlier block is not finished.
     pub fn execute(&mut self, epoch: Epoch, time: Time, requests: &[Request]) -> Result<Execution, Damage> {
-        self.run_block(epoch, time, |run| run.execute(requests))
+        self.begin(epoch, time, requests, NEVER)?;
+        Ok(self.finish_only())
+    }
+
+    /// The first step of [`Self::execute`], which runs the rules.
+    ///
+    /// If the block wrote at least `large` records, it gives the hashing that another thread may run, unless the ledger
+    /// [must finish](Self::must_finish) the block before it begins another. Hashing takes about half a microsecond for each record.
+    pub fn begin(
+        &mut self,
+        epoch: Epoch,
+        time: Time,
+        requests: &[Request],
+        large: usize,
+    ) -> Result<Option<BlockHashing>, Damage> {
+        self.run_block(epoch, time, large, |run| run.execute(requests))
+    }
+
+    /// Finishes the oldest block that has only begun, and gives its result and what a directory needs in order to follow it.
+    /// It runs the block's hashing, or waits for the thread that does.
+    pub fn finish(&mut self) -> (Execution, DirectoryUpdate) {
+        let (hashing, registry) = self.begun.pop_front().expect("a block has begun");
+        let (tip, hashed) = hashing.take();
+        if let Some(feeds) = self.unwritten.take_if(|_| self.begun.is_empty()) {
+            self.state.write_late(&feeds.writes());
+        }
+        self.state.on_hashed(hashed.size);
+        let snapshot = Snapshot { tip, registry };
+        self.speculative.push_back(snapshot.clone());
+        (hashed.execution, DirectoryUpdate { snapshot, records: hashed.directory })
+    }
+
+    fn finish_only(&mut self) -> Execution {
+        assert_eq!(self.begun.len(), 1, "blocks are finished in order");
+        self.finish().0
+    }
+
+    /// Whether no block should begin until the others are finished, because the cache cannot shed pages before then.
+    pub fn must_finish(&self) -> bool {
+        !self.begun.is_empty() && self.state.is_overfull()
     }
 
     /// Like [`Self::execute`], for the block that closes `epoch` after a disaster. The sitting members that have a key
     /// in `keys` keep their seats, and if those hold a third of the stake or less, others that have one take the seats
     /// that they have asked for. The caller must have verified that those keys are possessed, and differ.
     pub fn recover(&mut self, epoch: Epoch, time: Time, keys: &FreshKeys) -> Result<Execution, Damage> {
-        self.run_block(epoch, time, |run| run.recover(keys))
+        self.run_block(epoch, time, NEVER, |run| run.recover(keys))?;
+        Ok(self.finish_only())
     }
 
     /// Executes again the block that made these entries, of which `requests` are the requests. The caller compares the
@@ -89,28 +150,52 @@ impl Ledger {
     /// # Panics
     /// If there are no entries, and as [`Self::execute`] does.
     pub fn replay(&mut self, entries: &[Entry], requests: &[Request]) -> Result<Execution, Damage> {
-        let Entry { epoch, time, .. } = entries[0];
-        match disaster::keys_in(entries) {
-            Some(keys) => self.recover(epoch, time, &keys),
-            None => self.execute(epoch, time, requests),
-        }
+        self.begin_replay(entries, requests, NEVER)?;
+        Ok(self.finish_only())
+    }
+
+    /// Like [`Self::begin`], for [`Self::replay`]. It also says whether the block made the same entries again.
+    pub fn begin_replay(
+        &mut self,
+        entries: &[Entry],
+        requests: &[Request],
+        large: usize,
+    ) -> Result<(Option<BlockHashing>, bool), Damage> {
+        let (Entry { epoch, time, .. }, mut agrees) = (&entries[0], false);
+        let hashing = self.run_block(*epoch, *time, large, |run| {
+            match disaster::keys_in(entries) {
+                Some(keys) => run.recover(&keys)?,
+                None => run.execute(requests)?,
+            }
+            agrees = run.entries == entries;
+            Ok(())
+        })?;
+        Ok((hashing, agrees))
+    }
+
+    /// The registry that goes with the state's latest writes.
+    fn newest_registry(&self) -> &Arc<Registry> {
+        self.begun.back().map_or(&self.newest().registry, |(_, registry)| registry)
     }
 
     fn run_block(
         &mut self,
         epoch: Epoch,
         time: Time,
+        large: usize,
         block: impl FnOnce(&mut Run) -> Result<(), Damage>,
-    ) -> Result<Execution, Damage> {
-        let Snapshot { tip, registry: before } = self.speculative.back().unwrap_or(&self.committed);
+    ) -> Result<Option<BlockHashing>, Damage> {
+        let before = &self.newest_registry().clone();
+        let parent = match self.begun.back() {
+            Some((hashing, _)) => Parent::Begun(hashing.clone()),
+            None => Parent::Finished(Box::new(self.newest().tip.clone())),
+        };
         assert!(epoch <= before.header.epoch, "a block of epoch {epoch} came before the close of the last");
 
         let old_salt = Salt::read(&mut self.state, before.header.version, before.accounts)?;
         let mut context = ExecutionContext::new(&mut self.state, before.clone(), time);
         context.salt = old_salt;
-        let mut run = Run::new(context, epoch, tip.frontier.clone());
-        let start =
-            if run.is_open() { LedgerHead { epoch, time, ..tip.ledger_head } } else { tip.ledger_head };
+        let mut run = Run::new(context, epoch, parent, self.unwritten.take());
         block(&mut run)?;
 
         let registry = run.context.registry.clone();
@@ -124,13 +209,14 @@ impl Ledger {
         {
             run.context.state.put(Salt::address(registry.accounts), salt.to_record())?;
         }
-        let execution = run.finish(start);
-        let tip = Tip { ledger_head: execution.ledger_head, frontier: execution.new_nodes.after().clone() };
-        self.speculative.push_back(Snapshot { tip, registry });
-        Ok(execution)
+        let is_for_another_thread = run.context.state.written() >= large && !run.context.state.is_overfull();
+        let (hashing, unwritten) = run.end(is_for_another_thread);
+        self.unwritten = unwritten;
+        self.begun.push_back((hashing.clone(), registry));
+        Ok(is_for_another_thread.then_some(hashing))
     }
 
-    /// Drops the newest speculative execution.
+    /// Drops the newest speculative execution. Every block must be finished.
     pub fn roll_back(&mut self) {
         self.speculative.pop_back().expect("there is an execution to roll back");
         self.state.roll_back();
@@ -149,7 +235,7 @@ impl Ledger {
     /// derive them. Returns false, and changes nothing, if the head differs from the tip in any other field,
     /// if its epoch has not opened, or if an execution is speculative.
     pub fn adopt(&mut self, ledger_head: LedgerHead) -> bool {
-        self.speculative.is_empty() && self.committed.adopt(ledger_head)
+        self.speculative.is_empty() && self.begun.is_empty() && self.committed.adopt(ledger_head)
     }
 
     /// A directory that stands at the committed tip, with as many pages cached as it has room for.
@@ -165,29 +251,18 @@ impl Ledger {
         Ok(directory)
     }
 
-    /// What a directory needs in order to follow the newest speculative execution.
-    pub fn directory_update(&mut self) -> Result<DirectoryUpdate, Damage> {
-        let snapshot = self.speculative.back().expect("there is an execution").clone();
-        let written = self.state.written_below_accounts().into_iter();
-        // A directory never reads the clients' lists.
-        let written = written.filter(|&address| !snapshot.registry.header.clients.is_in_annex(address));
-        let records = written.map(|address| Ok((address, self.state.get(address)?)));
-        let records = records.collect::<Result<_, Damage>>()?;
-        Ok(DirectoryUpdate { snapshot, records })
-    }
-
     /// The fetches that would bring the uncached accounts of a block that is yet to be executed. Requests that
     /// are already ineligible are left out, so that they cost no reads.
     pub fn plan_fetches(&mut self, requests: &[Request]) -> Result<Vec<PageFetch>, Damage> {
         if self.state.is_resident() {
             return Ok(Vec::new());
         }
-        let Snapshot { tip, registry } = self.speculative.back().unwrap_or(&self.committed);
+        let (registry, time) = (&self.newest_registry().clone(), self.newest().tip.ledger_head.time);
         let mut accounts = Vec::with_capacity(2 * requests.len());
         for request in requests {
             let operation = request.operation();
             if let transfers @ [_, ..] = transfers_in(&operation)
-                && eligibility::judge(registry, &mut self.state, request, tip.ledger_head.time)?.is_ok()
+                && eligibility::judge(registry, &mut self.state, request, time)?.is_ok()
             {
                 accounts.extend(transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]));
             }
@@ -201,7 +276,7 @@ impl Ledger {
         &mut self,
         tags: impl Iterator<Item = (Sender, KeyTag)>,
     ) -> Result<TagReadAhead, Damage> {
-        let root = self.newest().registry.header.tags;
+        let root = self.newest_registry().header.tags;
         TagReadAhead::new(&mut self.state, root, tags)
     }
 
@@ -228,7 +303,7 @@ impl Ledger {
         &self.committed
     }
 
-    /// The tip and registry after the newest execution, which may be speculative.
+    /// The tip and registry after the newest finished execution, which may be speculative.
     pub fn newest(&self) -> &Snapshot {
         self.speculative.back().unwrap_or(&self.committed)
     }
@@ -340,8 +415,13 @@ impl Ledger {
         let page = profiles.iter().skip(first.0 as usize).take(DIRECTORY_PAGE_LISTINGS);
         let listings = page.map(|(_, profile)| profile.listing().clone()).collect();
         let (overseer, digests) = (profiles.overseer().cloned(), profiles.digests());
-        let removed = self.committed.registry.listed_removals().to_vec();
-        Ok(DirectoryPage { overseer, digests, first, listings, leaf, commit_proof, removed })
+        let scheme = &self.committed.registry.scheme;
+        let annex = DirectoryAnnex {
+            removed: self.committed.registry.listed_removals().to_vec(),
+            scheme_digest: scheme.digest(),
+            scheme: if first == MemberId(0) { Scheme::clone(scheme) } else { Scheme::default() },
+        };
+        Ok(DirectoryPage { overseer, digests, first, listings, leaf, commit_proof, annex })
     }
 
     /// One of a client's lists. That of an unknown client is empty.

@@ -1,10 +1,11 @@
 //! The replicated state machine: what each request does to the accounts, the clients and the committee.
 //!
-//! Execution is deterministic and does no I/O except through a [`PageSource`]. `docs/ledger.md` gives the
+//! Execution is deterministic and does no I/O except through a [`PageSource`]. `docs/reference/ledger.md` gives the
 //! rules in prose.
 //!
 //! - `ledger` and `execution` turn a block's requests into log entries, and `eligibility` decides which
 //!   requests get one. Read these first.
+//! - `block_hashing` hashes a block, on any thread, while the next one runs.
 //! - `operations/` has the rules of what clients, operators and governors can ask for.
 //! - `epoch/` has reconfiguration: the roll call, the choice of the next committee, evidence of
 //!   equivocation, and the close that follows a disaster.
@@ -14,6 +15,7 @@
 
 #![warn(missing_docs)]
 
+mod block_hashing;
 mod context;
 mod directory;
 mod eligibility;
@@ -27,6 +29,7 @@ mod hold_shares;
 mod hold_table;
 mod key_books;
 mod layout;
+mod lazy;
 mod ledger;
 pub mod limits;
 mod lists;
@@ -44,15 +47,16 @@ mod simd_hash;
 mod snapshot;
 mod state;
 mod status;
+mod stored_scheme;
 mod supply_check;
 mod tag_answers;
 mod tags;
 
+pub use block_hashing::{BlockHashing, Execution, grow_log_tree};
 pub use directory::{Directory, DirectoryUpdate};
 pub use eligibility::Skip;
 pub use epoch::disaster::FreshKeys;
 pub use epochal_protocol::Sequences;
-pub use execution::{Execution, grow_log_tree};
 pub use genesis::*;
 pub use genesis_directory::{GenesisDirectory, GenesisListing};
 pub use history_policy::{HistoryPolicy, NamedArchive};

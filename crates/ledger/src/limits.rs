@@ -46,5 +46,3 @@ pub fn max_seats(version: u32) -> usize {
 }
 /// An epoch that outlasts its length by more than this counts toward no unbonding, and no change of key.
 pub const MAX_OVERRUN: Duration = Duration::from_secs(60 * 60);
-/// How many of a member's latest revocations of credentials the ledger keeps.
-pub const KEPT_REVOCATIONS: u64 = 4096;

@@ -1,15 +1,18 @@
 //! Keeps each client's two [`List`]s, which let it prove that its feed and its list of accounts leave nothing out.
 //!
 //! No rule reads a feed, so a block's entries are added at its end. They are added one by one, so the state is the same
-//! however a replay divides them.
+//! however a replay divides them. Another thread may hash them, and the state then gets the result later.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{AccountId, ClientId, Domain, Hash, Item, LIST_RECORDS, List, ListId, Slot};
+use rustc_hash::FxHashMap;
 
 use crate::context::ExecutionContext;
 use crate::layout::Records;
+use crate::lazy::Lazy;
 use crate::parallel;
 use crate::postings::{FeedGrowth, GrownList, Posting};
 use crate::registry::Registry;
@@ -31,30 +34,76 @@ pub fn add_account(context: &mut ExecutionContext, owner: ClientId, id: AccountI
         .try_for_each(|(at, new)| context.state.put(at, new))
 }
 
-/// Adds each of the block's entries to the feeds of the clients whose accounts it names.
-pub fn extend_feeds(context: &mut ExecutionContext) -> Result<FeedGrowth, Damage> {
-    let mut named = context.postings.take();
-    parallel::sort_by_key(&mut named, |posting| posting.owner.0.into());
+/// Some entries' additions to the feeds. They are hashed by whoever first asks for them.
+#[derive(Clone)]
+pub struct FeedExtension(Lazy<(FeedGrowth, Writes)>);
 
-    let by_owner = Vec::from_iter(named.chunk_by(|a, b| a.owner == b.owner));
-    let addresses = by_owner.iter().map(|named| address_of(&context.registry, ListId::Feed(named[0].owner)));
-    let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
-    context.state.prefetch(addresses.iter().copied())?;
-    let mut before = vec![ListRecords::default(); addresses.len()];
-    for (&address, records) in addresses.iter().zip(&mut before) {
-        context.state.get_run(address, records)?;
-        if context.salt.is_some() && records[0][SALT] == [0; 16] {
-            records[0][SALT].copy_from_slice(&context.salt_for(address));
-            context.state.put(address, records[0])?;
+/// Records with their addresses, which ascend.
+type Writes = Arc<Vec<(u64, Record)>>;
+
+impl FeedExtension {
+    /// Begins to add each entry since the last call to the feeds of the clients whose accounts it names. The state must have
+    /// the writes of every earlier extension.
+    ///
+    /// It writes each record that may change, as it stands, so that the block can undo it and its page stays cached.
+    pub fn begin(context: &mut ExecutionContext) -> Result<Self, Damage> {
+        let postings = context.postings.take();
+        let owners = count_by_owner(&postings);
+        let addresses = owners.iter().map(|&(owner, _)| address_of(&context.registry, ListId::Feed(owner)));
+        let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
+        context.state.prefetch(addresses.iter().copied())?;
+        let mut before = vec![ListRecords::default(); addresses.len()];
+        for ((&address, records), (_, count)) in addresses.iter().zip(&mut before).zip(owners) {
+            context.state.get_run(address, records)?;
+            if context.salt.is_some() && records[0][SALT] == [0; 16] {
+                records[0][SALT].copy_from_slice(&context.salt_for(address));
+            }
+            let changing = &records[..changing_records(List::from_records(records).count(), count)];
+            (address..).zip(changing).try_for_each(|(at, record)| context.state.put(at, *record))?;
         }
+        Ok(Self(Lazy::new(move || extend_all(postings, &addresses, &before))))
     }
 
-    let feeds = addresses.into_iter().zip(&before).zip(by_owner);
-    let feeds = feeds.map(|((address, before), postings)| Feed { address, before, postings });
+    /// The feeds' new records, which the state must get as [late writes](crate::State::write_late).
+    pub fn writes(&self) -> Writes {
+        self.0.get().1.clone()
+    }
+
+    pub fn take_growth(&self) -> FeedGrowth {
+        std::mem::take(&mut self.0.get().0)
+    }
+}
+
+/// How many of a list's first records change, at most, if it gains up to so many items: its length, the lowest chain, and each
+/// chain that takes in a value.
+fn changing_records(len: u64, items: usize) -> usize {
+    let strides = (1..LIST_RECORDS as u32 - 1).map(|level| List::STRIDE.pow(level));
+    2 + strides.take_while(|stride| len / stride != (len + items as u64) / stride).count()
+}
+
+/// The owners, ascending, each with its number of postings.
+fn count_by_owner(postings: &[Posting]) -> Vec<(ClientId, usize)> {
+    let (mut places, mut owners) = (FxHashMap::default(), Vec::new());
+    for &Posting { owner, .. } in postings {
+        let place = *places.entry(owner).or_insert_with(|| {
+            owners.push((owner, 0));
+            owners.len() - 1
+        });
+        owners[place].1 += 1;
+    }
+    owners.sort_unstable_by_key(|&(owner, _)| owner);
+    owners
+}
+
+fn extend_all(mut postings: Vec<Posting>, addresses: &[u64], before: &[ListRecords]) -> (FeedGrowth, Writes) {
+    parallel::sort_by_key(&mut postings, |posting| posting.owner.0.into());
+    let feeds = addresses.iter().zip(before).zip(postings.chunk_by(|a, b| a.owner == b.owner));
+    let feeds = feeds.map(|((&address, before), postings)| Feed { address, before, postings });
     let parts = parallel::parts(feeds, parallel::MIN_PART, |feed| feed.postings.len());
     let (parts, writes): (_, Vec<_>) = parallel::map(parts, |feeds| extend(&feeds)).into_iter().unzip();
-    writes.iter().flatten().try_for_each(|&(address, record)| context.state.put(address, record))?;
-    Ok(FeedGrowth { postings: named, parts })
+    let mut writes = writes.concat();
+    writes.sort_unstable_by_key(|&(address, _)| address);
+    (FeedGrowth { postings, parts }, Arc::new(writes))
 }
 
 /// Works out what executing some entries added to the feeds, from their `postings`, which ascend by owner and position, and from

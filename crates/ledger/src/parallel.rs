@@ -1,4 +1,4 @@
-//! Fork-join parallelism for the hashing at the end of a block.
+//! Fork-join parallelism for the hashing of a block.
 //!
 //! The ledger starts no threads. On a thread that has asked for it, work is offered to the idle threads of its Rayon pool,
 //! and the caller does whatever none of them has taken. Anywhere else the same parts run one after another. The results
@@ -60,11 +60,7 @@ pub(crate) fn sort_by_key<T: Copy>(items: &mut Vec<T>, key: impl Fn(&T) -> u64) 
     if all_keys.leading_zeros() < place_bits {
         return items.sort_by_key(key);
     }
-    if items.len() > 16 * MIN_PART && is_shared() {
-        packed.par_sort_unstable();
-    } else {
-        packed.sort_unstable();
-    }
+    packed.sort_unstable();
     *items = packed.into_iter().map(|packed| items[packed as usize & ((1 << place_bits) - 1)]).collect();
 }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::limits::KEPT_REVOCATIONS;
 use epochal_protocol::notes::PROFILE_RECORDS;
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
@@ -14,7 +15,6 @@ use epochal_protocol::{
 };
 
 use crate::layout::{Heap, Records, Table, differences, list_differences};
-use crate::limits::KEPT_REVOCATIONS;
 use crate::state::Damage;
 
 const OVERSEER_RECORDS: u64 = 16;

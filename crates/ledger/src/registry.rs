@@ -5,14 +5,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record};
 use epochal_protocol::{
-    Account, Checkpoint, Currency, CurrencyStatus, DEFAULT_TERM_SECONDS, DIRECTORY_RECORD, Epoch, Freeze,
-    GOVERNOR_SLOT_RECORDS, Hash, LedgerHead, MEMBER_SLOT_RECORDS, MemberId, Motion, NetworkId, Position,
-    PublicKey, STAYS_FROM_VERSION, Seat, Sender, Slot, Stake, Time, directory_digest,
+    Account, BusinessDays, Checkpoint, Currency, CurrencyStatus, DEFAULT_TERM_SECONDS, DIRECTORY_RECORD,
+    Epoch, Freeze, GOVERNOR_SLOT_RECORDS, Hash, LedgerHead, MEMBER_SLOT_RECORDS, MemberId, Motion, NetworkId,
+    Position, PublicKey, STAYS_FROM_VERSION, Scheme, Seat, Sender, Slot, Stake, Time, directory_digest,
 };
 
 use crate::hold_shares::HoldCounts;
@@ -22,6 +23,7 @@ use crate::member::Member;
 use crate::profiles::{Oversight, Profile, ProfileTable, Profiles};
 use crate::replay_window::SpareRings;
 use crate::state::Damage;
+use crate::stored_scheme::{SchemeTable, StoredScheme};
 use crate::{HistoryPolicy, Rules};
 
 // A slot begins with one record for each replay window: a governor's, or a member's operator's and recovery key's.
@@ -68,7 +70,8 @@ pub struct Header {
     pub committees: Table<1>,
     /// Every seat there has been: its member, and a fingerprint of its voting key.
     pub seats: Table<1>,
-    /// When the current business day ends.
+    /// The name of the current business day, by which daily caps count. It rises from day to day, and is when the day
+    /// [ends](Self::day_ends) unless the governors have changed the cut-off.
     pub cutoff: Time,
     pub holds: HoldTable,
     /// The position of the last close that was no rekeying close.
@@ -110,9 +113,21 @@ pub struct Header {
     pub term: Option<u32>,
     /// How often the governors have changed that.
     pub term_revision: u64,
+    /// When the current business day ends, if that is not `cutoff`.
+    moved_cutoff: Option<Time>,
+    scheme: SchemeTable,
 }
 
 impl Header {
+    /// When the current business day ends.
+    pub fn day_ends(&self) -> Time {
+        self.moved_cutoff.unwrap_or(self.cutoff)
+    }
+
+    pub fn end_day_at(&mut self, end: Time) {
+        self.moved_cutoff = (end != self.cutoff).then_some(end);
+    }
+
     /// How long a leader stays while nobody objects. It is zero in the protocol versions in which none does.
     pub fn term_seconds(&self) -> u32 {
         if self.version >= STAYS_FROM_VERSION { self.term.unwrap_or(DEFAULT_TERM_SECONDS) } else { 0 }
@@ -171,6 +186,7 @@ pub struct Registry {
     pub governors: Vec<Arc<Governor>>,
     pub motions: Vec<Arc<MotionText>>,
     pub profiles: Arc<Profiles>,
+    pub scheme: Arc<StoredScheme>,
     enacted: Vec<Arc<Hash>>,
     /// In the order of their records, which is the order in which they became known.
     currencies: Arc<Vec<CurrencyStatus>>,
@@ -210,6 +226,8 @@ impl Registry {
             lists_removals: false,
             term: None,
             term_revision: 0,
+            moved_cutoff: None,
+            scheme: SchemeTable::default(),
             roll_call: Phase::Pending { called: false },
             forfeited: 0,
             heap: Heap::default(),
@@ -220,7 +238,7 @@ impl Registry {
             enacted: Table::default(),
             committees: Table::default(),
             seats: Table::default(),
-            cutoff: rules.next_cutoff(time),
+            cutoff: rules.business_days(Vec::new()).day_of(time).period.end,
             holds: HoldTable::default(),
         };
         Self {
@@ -230,6 +248,7 @@ impl Registry {
             governors: Vec::new(),
             motions: Vec::new(),
             profiles: Arc::default(),
+            scheme: Arc::default(),
             enacted: Vec::new(),
             currencies: Arc::default(),
             has_frozen_members: false,
@@ -256,6 +275,7 @@ impl Registry {
         let profiles = Arc::new(Profiles::load(&header.profiles, records)?);
         Ok(Self {
             removed: removed_of(&header, &members),
+            scheme: Arc::new(StoredScheme::load(&header.scheme, records)?),
             header,
             accounts,
             members,
@@ -300,16 +320,49 @@ impl Registry {
         }
         debug_assert_eq!(self.removed, removed_of(header, &self.members), "a removal was not noted");
         let has_same_directory = |old: &Self| {
-            Arc::ptr_eq(&old.profiles, &self.profiles) && old.listed_removals() == self.listed_removals()
+            Arc::ptr_eq(&old.profiles, &self.profiles)
+                && Arc::ptr_eq(&old.scheme, &self.scheme)
+                && old.listed_removals() == self.listed_removals()
         };
         if !before.is_some_and(has_same_directory) {
             self.profiles.changes(&header.profiles, before.map(|old| &*old.profiles), &mut changes);
+            if !before.is_some_and(|old| Arc::ptr_eq(&old.scheme, &self.scheme)) {
+                self.scheme.changes(&header.scheme, before.map(|old| &*old.scheme), &mut changes);
+            }
             let digest = |it: &Self| {
-                directory_digest(it.profiles.overseer(), &it.profiles.digests(), it.listed_removals())
+                let Self { profiles, scheme, .. } = it;
+                directory_digest(
+                    profiles.overseer(),
+                    &profiles.digests(),
+                    it.listed_removals(),
+                    scheme.digest(),
+                )
             };
             differences(DIRECTORY_RECORD, 1, &digest(self), before.map(digest).as_ref(), &mut changes);
         }
         changes
+    }
+
+    pub fn edit_scheme(&mut self, edit: impl FnOnce(&mut Scheme)) {
+        let Header { scheme, heap, .. } = &mut self.header;
+        Arc::make_mut(&mut self.scheme).edit(scheme, heap, edit);
+    }
+
+    /// See [`StoredScheme::sign`].
+    pub fn sign(&mut self, member: MemberId, participant: Option<usize>, is_off: bool) {
+        let Header { scheme, heap, .. } = &mut self.header;
+        Arc::make_mut(&mut self.scheme).sign(scheme, heap, member, participant, is_off);
+    }
+
+    pub fn business_days(&self) -> BusinessDays {
+        self.header.rules.business_days(self.scheme.cutoffs.clone())
+    }
+
+    /// Moves on to the business day that has this time.
+    pub fn begin_day(&mut self, now: Time) {
+        let end = self.business_days().day_of(now).period.end;
+        self.header.cutoff = end.max(self.header.cutoff + Duration::from_secs(1));
+        self.header.end_day_at(end);
     }
 
     /// A member's profile, for writing.
@@ -593,9 +646,9 @@ mod tests {
         spread(&Governor { key: PublicKey::ZERO, approvals }, GOVERNOR_RECORDS);
 
         // A table has a segment for each time that it has doubled. Only the address space bounds six of them. The others are the
-        // members and their profiles, the holds and their queue, and the pairs of members.
+        // members and their profiles, the holds and their queue, the pairs of members, and the scheme, which stays under 4 MiB.
         let [members, holds] = [crate::limits::MAX_MEMBERS as u64, crate::limits::MAX_OPEN_HOLDS];
-        let bounded = [members, members, holds, holds, members * (members + 1)].map(u64::ilog2);
+        let bounded = [members, members, holds, holds, members * (members + 1), 1024].map(u64::ilog2);
         let segments = vec![0u64; (6 * FIRST_ACCOUNT.ilog2() + bounded.iter().sum::<u32>()) as usize];
         let header = Registry::new(Rules::default(), 1, Stake(1), Time(0)).header;
         let history = HistoryPolicy {

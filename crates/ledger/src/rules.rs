@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{BusinessDays, Currency, Quota, Refusal, RuleChange, Stake, Time};
+use epochal_protocol::{BusinessDays, Currency, CutoffChange, Quota, Refusal, RuleChange, Stake};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_UNBONDING_SECONDS;
@@ -32,7 +32,7 @@ pub struct Rules {
     pub quota: Quota,
     /// The length of a business day. Only a test network has a reason to change it.
     pub day_seconds: u64,
-    /// When each business day ends, in seconds after midnight UTC. It must be less than `day_seconds`.
+    /// When each business day ends, in seconds after midnight UTC, until the cut-off is changed. It must be less than `day_seconds`.
     pub cutoff_seconds: u64,
     /// How long a member's operator key or recovery key must wait to replace the other.
     pub recovery_seconds: u64,
@@ -88,12 +88,9 @@ impl Rules {
         Duration::from_secs(self.epoch_seconds)
     }
 
-    /// The first cut-off of a business day that is later than `time`.
-    pub fn next_cutoff(&self, time: Time) -> Time {
-        BusinessDays { day_seconds: self.day_seconds, cutoff_seconds: self.cutoff_seconds }
-            .day_of(time)
-            .period
-            .end
+    /// When the business days end, after these changes of the cut-off.
+    pub fn business_days(&self, changes: Vec<CutoffChange>) -> BusinessDays {
+        BusinessDays { day_seconds: self.day_seconds, cutoff_seconds: self.cutoff_seconds, changes }
     }
 
     /// [`Self::recovery_seconds`] as a duration.

@@ -155,6 +155,7 @@ impl Snapshot {
     /// The rules, the governors and their open motions.
     pub fn governance(&self) -> Governance {
         let Registry { header, governors, .. } = &*self.registry;
+        let today = self.registry.business_days().day_of(self.tip.ledger_head.time);
         Governance {
             rules: header.rules,
             next_rules: header.next_rules,
@@ -162,6 +163,8 @@ impl Snapshot {
             governors: governors.iter().map(|governor| governor.key).collect(),
             motions: motions::open(&self.registry, self.tip.ledger_head.time),
             term_seconds: header.term_seconds(),
+            business_date: Some(today.date),
+            day_ends: Some(today.period.end),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{
-    Epoch, Freeze, GovernorId, KeyRole, MemberId, Motion, Position, PublicKey, Quota, Stake, Time,
+    Date, Epoch, Freeze, GovernorId, KeyRole, MemberId, Motion, Position, PublicKey, Quota, Stake, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,12 @@ pub struct Governance {
     /// How long a leader stays while nobody objects. It is zero before protocol version 4.
     #[serde(default)]
     pub term_seconds: u32,
+    /// The date of the present business day.
+    #[serde(default)]
+    pub business_date: Option<Date>,
+    /// When that day ends.
+    #[serde(default)]
+    pub day_ends: Option<Time>,
 }
 
 /// A motion that has some approvals, and that more could carry.
@@ -131,17 +137,14 @@ pub struct MemberStatus {
     pub waits_for: Option<Wait>,
     /// Whether a roll call has already frozen a join or a rise of its, and it still asks for one. Asking for another stake
     /// resets `waits_for`, but not this.
-    #[serde(default)]
     pub awaited: bool,
     /// Whether stake of its that was awaited is withdrawn, and still holds up joins and rises while any other is missing.
-    #[serde(default)]
     pub withdrew: bool,
     /// How many roll calls in a row it has missed.
     pub absences: u32,
     /// Whether the governors have decided to take its seat, unless it answers first.
     pub being_removed: bool,
     /// Whether their removal has taken effect, and they have not set it a ceiling since.
-    #[serde(default)]
     pub removed: bool,
     /// Whether it was convicted of equivocation. It has forfeited its deposit, and can never sit again.
     pub evicted: bool,

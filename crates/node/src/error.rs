@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use epochal_consensus::cosigning;
 use epochal_protocol::{Conflict, Epoch, Invalid, TrustError};
+use epochal_serving::listen::Refused;
 use epochal_storage::StoreError;
 
 /// A result whose error is this crate's by default.
@@ -153,6 +154,15 @@ impl From<cosigning::Error<Self>> for Error {
         match error {
             cosigning::Error::Io(error) => error,
             refused => Self::Cosigner(refused.to_string()),
+        }
+    }
+}
+
+impl From<Refused> for Error {
+    fn from(Refused { setting, address, cause }: Refused) -> Self {
+        match cause.kind() {
+            io::ErrorKind::AddrInUse => Self::PortInUse { setting, address },
+            _ => Self::Listen { setting, address, cause },
         }
     }
 }

@@ -29,6 +29,7 @@ mod cosigner;
 mod error;
 mod home;
 mod limits;
+mod own_sets;
 mod p2p;
 mod run;
 mod runtime;

@@ -3,28 +3,11 @@
 use std::time::Duration;
 
 use epochal_flow::CreditLimits;
+pub use epochal_serving::limits::{ADMIN_STREAMS, CLIENT_KEEPALIVE, HANDSHAKE, RELOAD_PERIOD};
 
 // Unauthenticated connections, on any port.
-/// Connections on one port that are in their handshakes. At least as many again may wait for theirs.
-pub const PENDING_CONNECTIONS: usize = 1024;
-/// A port remembers at least so many of the addresses that last authenticated, and at most twice as many.
-pub const FAMILIAR_ADDRESSES: usize = 8192;
-/// How long a connection has to authenticate.
-pub const HANDSHAKE: Duration = Duration::from_secs(10);
-/// What is read from a caller, apart from TLS, before it has shown a credential. The headers of its first call must fit.
-pub const STRANGER_BYTES: usize = 8 << 10;
 /// How long a caller that was refused has to read why, before its connection is closed.
 pub const LINGER: Duration = Duration::from_secs(1);
-/// File descriptors that are kept for the store and for peers' links, or half of the limit if that is less.
-pub const RESERVED_DESCRIPTORS: usize = 6 << 10;
-/// Connections that the kernel queues for a port until they are accepted.
-pub const LISTEN_BACKLOG: u32 = 4096;
-/// Handshakes that one port begins before the thread's other tasks, sockets and timers have a turn.
-pub const HANDSHAKES_PER_TURN: usize = 16;
-/// Connections that may leave the kernel's queue for each handshake, so that in a flood emptying it has most of the time.
-pub const ACCEPTS_PER_HANDSHAKE: usize = 32;
-/// The pause after `accept` fails, as it does when file descriptors run out.
-pub const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 // Peers.
 /// What a link's socket may hold that it has yet to send. A vote cannot pass those bytes.
@@ -45,8 +28,6 @@ pub const STRANGER_VISIT: Duration = Duration::from_secs(30);
 pub const STRANGER_STAY: Duration = Duration::from_secs(2);
 /// A quiet link is probed after this long, and is dead when nothing is acknowledged for twice as long.
 pub const PEER_KEEPALIVE: Duration = Duration::from_secs(2);
-/// It must first have been quiet for this long for each link that the node has.
-pub const KEEPALIVE_PER_LINK: Duration = Duration::from_millis(20);
 /// A link that has had nothing to send for this long sends an empty frame.
 pub const LINK_HEARTBEAT: Duration = Duration::from_secs(15);
 
@@ -113,12 +94,6 @@ pub const LEAST_CREDENTIAL_CONNECTIONS: usize = 2;
 pub const UNFINISHED_CALL: Duration = Duration::from_secs(20);
 /// What a header is charged beside its name and value: its place in a parsed request.
 pub const HEADER_OVERHEAD_BYTES: usize = 96;
-/// The TCP keepalive period on the API and admin ports.
-pub const CLIENT_KEEPALIVE: Duration = Duration::from_secs(30);
-/// Concurrent connections to the admin port. Beyond that, the oldest from the source that has most is closed.
-pub const ADMIN_CONNECTIONS: usize = 128;
-/// Concurrent HTTP/2 streams on one of them. Nothing is charged for these, since they show no credential.
-pub const ADMIN_STREAMS: u32 = 2;
 /// How long the admin port waits for the replica before calling it stuck.
 pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// How far back the console's plots go.
@@ -143,6 +118,12 @@ pub const CREDENTIAL_READERS: usize = 2;
 pub const CREDENTIAL_PAGE_ENTRIES: usize = 2 * SHARED_PAGE_ENTRIES;
 /// How long a call waits for the index to catch up.
 pub const STATEMENT_TIMEOUT: Duration = Duration::from_millis(400);
+/// For how many accounts, and how many feeds, a proof is held while the index is behind. Each takes two, of a few KiB.
+pub const HELD_PROOFS: usize = 1024;
+/// No page rests on a held proof that is older.
+pub const HELD_PROOF_LIFE: Duration = Duration::from_secs(30);
+/// The longest wait before a hole that could not be filled is tried again, as when its entries are in cold storage.
+pub const LONGEST_HOLE_PAUSE: Duration = Duration::from_secs(60);
 /// How often the index looks for work that nothing tells it of, such as history that has been fetched.
 pub const INDEX_TICK: Duration = Duration::from_millis(250);
 /// The most that the index's runs may take in memory, until they are filed.
@@ -161,7 +142,7 @@ pub const STATEMENT_LONGEST_PAUSE: Duration = Duration::from_secs(600);
 pub const CORES_PER_PEER_THREAD: usize = 4;
 /// Clients' connections get one thread for every so many cores.
 pub const CORES_PER_CLIENT_THREAD: usize = 3;
-/// The trees are hashed by one thread for every so many cores, the executor's own included.
+/// A block is hashed by one thread for every so many cores, its hasher included.
 pub const CORES_PER_HASHING_THREAD: usize = 2;
 /// Threads that each runtime may start for blocking work, which is that of account statements.
 pub const BLOCKING_THREADS: usize = 16;
@@ -181,6 +162,3 @@ pub const CLIENT_READERS: usize = 8;
 pub const UPKEEP: Duration = Duration::from_secs(1);
 /// The pause after the archive fails.
 pub const ARCHIVE_RETRY: Duration = Duration::from_secs(15);
-
-/// How often the credentials and the certificate are checked for changes, and tokens for expiry.
-pub const RELOAD_PERIOD: Duration = Duration::from_secs(1);

@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use epochal_protocol::codec::Malformed;
 use epochal_protocol::{Invalid, Time};
 use epochal_replica::{Event, Message, Peer, Recovered, Replica, Setup, Trust};
+use epochal_serving::reload::Prompts;
 use epochal_storage::Store;
 use signal_hook::flag;
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::account_index::Index;
 use crate::api::Auth;
@@ -103,8 +103,7 @@ fn run_once<M: Machine>(
     if is_told_to_stop.load(SeqCst) {
         return Ok(());
     }
-    let hear = |number| within(&peer_runtime, || signal(SignalKind::from_raw(number))).map_err(Error::System);
-    let reloads = [hear(libc::SIGHUP)?, hear(libc::SIGURG)?];
+    let reloads = within(&peer_runtime, Prompts::hear).map_err(Error::System)?;
     let (mut disks, (data, keys)) = (DiskMetrics::new(home), home.folders()?);
     let (data, keys) = (disks.timed("data", data), disks.timed("keys", keys));
     let (store, recovered) = Store::open(data, keys, home.store_options(&config)?)?;
@@ -132,7 +131,7 @@ fn run_once<M: Machine>(
         runtime("clients", 1)
             .on_thread_unpark(gathering::on_wake)
             .on_thread_park(move || {
-                gathering::on_sleep();
+                gathering::on_sleep(&contention);
                 moderation::rest(&contention);
             })
             .build()

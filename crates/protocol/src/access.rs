@@ -1,4 +1,4 @@
-//! Credentials for the client API, and the tokens that they sign. `docs/api.md` has the formats.
+//! Credentials for the client API, and the tokens that they sign. `docs/reference/api.md` has the formats.
 //!
 //! A client calls the nodes of several banks, any of which may be Byzantine. If it showed them all one secret, each could
 //! show it to the others. So its credential is a key, and what it shows is that key's signature over the endpoint's address.
@@ -139,7 +139,7 @@ mod tests {
         }
     }
 
-    /// The example in `docs/api.md`, which the other SDKs' tests have too.
+    /// The example in `docs/reference/api.md`, which the other SDKs' tests have too.
     #[test]
     fn a_token_is_good_at_its_own_endpoint_only() {
         let key = AccessKey::parse(&format!("epochal-credential-{}", "07".repeat(32))).unwrap();

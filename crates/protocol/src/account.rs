@@ -57,6 +57,9 @@ pub struct Account {
     /// Whether it has an [`ApprovalRule`](crate::ApprovalRule).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_approval: bool,
+    /// Whether its bank has put [`Caps`](crate::Caps) on what its owner pays from it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_capped: bool,
 }
 
 impl Account {
@@ -71,6 +74,7 @@ impl Account {
             frozen: Freeze::default(),
             closed: false,
             needs_approval: false,
+            is_capped: false,
         }
     }
 
@@ -87,7 +91,8 @@ impl Account {
         record[31] = u8::from(self.frozen.debits)
             | u8::from(self.frozen.credits) << 1
             | u8::from(self.closed) << 2
-            | u8::from(self.needs_approval) << 3;
+            | u8::from(self.needs_approval) << 3
+            | u8::from(self.is_capped) << 4;
         record
     }
 
@@ -104,6 +109,7 @@ impl Account {
             frozen: Freeze { debits: flags & 1 != 0, credits: flags & 2 != 0 },
             closed: flags & 4 != 0,
             needs_approval: flags & 8 != 0,
+            is_capped: flags & 16 != 0,
         })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each key appears once, and a request's body is written as its difference from an earlier body. Numbers that are
 //! small or that change little therefore take a byte or two, whatever the layout of the body. Decoding gives back the
-//! very bytes that were signed, so clients know nothing of this encoding. `docs/formats.md` defines it.
+//! very bytes that were signed, so clients know nothing of this encoding. `docs/reference/formats.md` defines it.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;

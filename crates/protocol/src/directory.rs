@@ -1,4 +1,4 @@
-//! The proof of the directory: every member's listing, the overseer, and which members stand removed.
+//! The proof of the directory: every member's listing, the overseer, which members stand removed, and the scheme.
 //!
 //! One record of the state, at a fixed address, commits to all of it. So a reader needs one leaf, and nothing of the
 //! state's layout.
@@ -9,31 +9,50 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::state_tree::LeafProof;
-use crate::{CommitProof, Domain, Hash, Invalid, MemberId, MemberListing, Overseer};
+use crate::{
+    AccountId, CommitProof, Domain, Hash, Invalid, MemberId, MemberListing, Overseer, Position, Scheme,
+    SettlementAccount,
+};
 
 /// The address of the record that holds [`directory_digest`].
 pub const DIRECTORY_RECORD: u64 = 127;
 /// How many listings a [`DirectoryPage`] has, unless it is the last.
 pub const DIRECTORY_PAGE_LISTINGS: usize = 64;
 
-/// What the state holds for this overseer, these digests of listings and these removed members. It is all zeros if there are
-/// none, as under protocol version 1.
-pub fn directory_digest(overseer: Option<&Overseer>, digests: &[Hash], removed: &[MemberId]) -> Hash {
-    match (overseer, digests, removed) {
-        (None, [], []) => Hash::ZERO,
-        (_, _, []) => Domain::DIRECTORY.digest(&(overseer, digests)),
+/// What the state holds for this overseer, these digests of listings, these removed members and this [digest](Scheme::digest)
+/// of the scheme. It is all zeros if there are none, as under protocol version 1.
+pub fn directory_digest(
+    overseer: Option<&Overseer>,
+    digests: &[Hash],
+    removed: &[MemberId],
+    scheme: Option<Hash>,
+) -> Hash {
+    match (overseer, digests, removed, scheme) {
+        (None, [], [], None) => Hash::ZERO,
+        (_, _, [], None) => Domain::DIRECTORY.digest(&(overseer, digests)),
         listed => Domain::DIRECTORY.digest(&listed),
     }
 }
 
-/// An empty list takes no bytes, so that such a page is the same as before protocol version 4.
-fn write_unless_empty(members: &[MemberId], writer: &mut impl Write) -> io::Result<()> {
-    if members.is_empty() { Ok(()) } else { BorshSerialize::serialize(members, writer) }
+/// What protocol version 4 adds to a [`DirectoryPage`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DirectoryAnnex {
+    /// All of [`MemberDirectory::removed`].
+    pub removed: Vec<MemberId>,
+    /// The [digest](Scheme::digest) of the scheme.
+    pub scheme_digest: Option<Hash>,
+    /// The scheme, on the first page. On any other it is empty.
+    pub scheme: Scheme,
 }
 
-fn read_unless_ended(reader: &mut impl Read) -> io::Result<Vec<MemberId>> {
+/// An empty annex takes no bytes, so that such a page is the same as before protocol version 4.
+fn write_unless_empty(annex: &DirectoryAnnex, writer: &mut impl Write) -> io::Result<()> {
+    if *annex == DirectoryAnnex::default() { Ok(()) } else { annex.serialize(writer) }
+}
+
+fn read_unless_ended(reader: &mut impl Read) -> io::Result<DirectoryAnnex> {
     let mut rest = Vec::new();
-    if reader.read_to_end(&mut rest)? == 0 { Ok(Vec::new()) } else { borsh::from_slice(&rest) }
+    if reader.read_to_end(&mut rest)? == 0 { Ok(DirectoryAnnex::default()) } else { borsh::from_slice(&rest) }
 }
 
 /// Some consecutive members' listings, and the proof that they are final.
@@ -51,9 +70,9 @@ pub struct DirectoryPage {
     pub leaf: LeafProof,
     /// The proof that the ledger head with that leaf's root is final.
     pub commit_proof: CommitProof,
-    /// All of [`MemberDirectory::removed`]. It ends the bytes, so a page cannot be followed by anything.
+    /// It ends the bytes, so a page cannot be followed by anything.
     #[borsh(serialize_with = "write_unless_empty", deserialize_with = "read_unless_ended")]
-    pub removed: Vec<MemberId>,
+    pub annex: DirectoryAnnex,
 }
 
 impl DirectoryPage {
@@ -61,7 +80,10 @@ impl DirectoryPage {
     pub fn verify(&self, from: MemberId, root: &Hash) -> Result<(), Invalid> {
         let record = self.leaf.record(DIRECTORY_RECORD, root)?;
         let due = self.digests.iter().skip(from.0 as usize).take(DIRECTORY_PAGE_LISTINGS).copied();
-        let holds = record == directory_digest(self.overseer.as_ref(), &self.digests, &self.removed).0
+        let DirectoryAnnex { removed, scheme_digest, scheme } = &self.annex;
+        let holds = record
+            == directory_digest(self.overseer.as_ref(), &self.digests, removed, *scheme_digest).0
+            && scheme.digest() == if from == MemberId(0) { *scheme_digest } else { None }
             && self.first == from
             && due.eq(self.listings.iter().map(|listing| Domain::LISTING.digest(listing)));
         if holds { Ok(()) } else { Err(Invalid::Proof) }
@@ -78,11 +100,52 @@ pub struct MemberDirectory {
     /// The members that other banks cannot pay, because they were removed or evicted and their seats have ended, in order.
     /// They keep their listings. Before protocol version 4 it is empty, and they can be paid.
     pub removed: Vec<MemberId>,
+    /// The scheme's rules, and the indirect participants.
+    pub scheme: Scheme,
 }
 
 impl MemberDirectory {
     /// A member's listing, unless it is one of the later members.
     pub fn member(&self, id: MemberId) -> Option<&MemberListing> {
         self.members.get(id.0 as usize)
+    }
+
+    /// What [`DIRECTORY_RECORD`] holds for as long as the directory is this.
+    pub fn digest(&self) -> Hash {
+        let digests = Vec::from_iter(self.members.iter().map(|listing| Domain::LISTING.digest(listing)));
+        directory_digest(self.overseer.as_ref(), &digests, &self.removed, self.scheme.digest())
+    }
+
+    /// The member at which a BIC, in its long form, is reached, and the accounts that are listed under it.
+    pub fn reach(&self, bic: &str) -> Option<(MemberId, &[SettlementAccount])> {
+        let own = (0..).zip(&self.members).find(|(_, listing)| listing.bic.as_deref() == Some(bic));
+        let sponsored = || self.scheme.participant(bic).map(|it| (it.sponsor, &it.accounts[..]));
+        own.map(|(id, listing)| (MemberId(id), &listing.accounts[..])).or_else(sponsored)
+    }
+
+    /// Whether an order to a BIC, in its long form, can ever have been for this account of this member's.
+    pub fn may_have_reached(&self, bic: &str, member: MemberId, account: AccountId) -> bool {
+        self.member(member).is_some_and(|listing| listing.has_had(bic))
+            || self.scheme.assignments_of(account).iter().any(|it| it.bic == bic)
+    }
+
+    /// The same for any account.
+    pub fn has_known(&self, bic: &str) -> bool {
+        self.members.iter().any(|it| it.has_had(bic))
+            || self.scheme.assignments.iter().any(|it| it.bic == bic)
+    }
+
+    /// The BIC of an account of this member's: that of the indirect participant whose it is, or else the member's own.
+    pub fn bic_of(&self, member: MemberId, account: AccountId) -> Option<&str> {
+        self.bic_at(member, account, Position(u64::MAX))
+    }
+
+    /// The same at a position. The directory must be no older than that.
+    pub fn bic_at(&self, member: MemberId, account: AccountId, position: Position) -> Option<&str> {
+        let mut assignments = self.scheme.assignments_of(account).iter();
+        match assignments.find(|it| it.since <= position && it.until.is_none_or(|until| position < until)) {
+            Some(assignment) => Some(&assignment.bic),
+            None => self.member(member)?.bic_at(position),
+        }
     }
 }

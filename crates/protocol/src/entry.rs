@@ -304,9 +304,9 @@ pub enum Refusal {
         "the key's proof of possession does not hold; it is mistyped, or was made for another use or member"
     )]
     KeyNotProved,
-    /// An archive's location, a waived range or the spare stake is out of its bounds.
+    /// An archive's location, a waived range the spare stake or a time is out of its bounds.
     #[error(
-        "an archive's location is 1 to 255 bytes, a waived range lies between 1 and the last ordinary close, and the spare stake is at most a tenth of all stake"
+        "an archive's location is 1 to 255 bytes, a waived range lies between 1 and the last ordinary close, the spare stake is at most a tenth of all stake, a term is at most an hour, and a time limit is from 1 second to 7 days"
     )]
     OutOfBounds,
     /// No evidence against the member awaits the governors' decision.
@@ -329,8 +329,8 @@ pub enum Refusal {
     /// Only the governors name an overseer.
     #[error("a member cannot give the overseer's role; only the governors name an overseer")]
     RoleReserved,
-    /// Another member has that BIC.
-    #[error("another member has that BIC")]
+    /// Another member, or an indirect participant, has that BIC.
+    #[error("another bank has that BIC")]
     BicInUse,
     /// The recipients of the sealed details are not the two banks and the overseer.
     #[error(
@@ -385,4 +385,25 @@ pub enum Refusal {
     /// The request would open a key book, and there is no room for one. The key stays as it was.
     #[error("the member's clients have as many key books as they may")]
     TooManyKeyBooks,
+    /// The amount is above the scheme's largest for a payment between two banks.
+    #[error("the amount is above the largest that the governors allow between two banks")]
+    AboveLargestAmount,
+    /// The payee's bank has signed off.
+    #[error("the payee's bank has signed off, and takes no hold until it signs on again")]
+    PayeeSignedOff,
+    /// The cut-off is out of its bounds, or comes too late.
+    #[error(
+        "a cut-off must be a time of day in a sound zone, for a business day that has not ended and would not have ended \
+         by it, and must leave every date some time"
+    )]
+    InvalidCutoff,
+    /// The member sponsors no indirect participant with that BIC.
+    #[error("the member sponsors no indirect participant with that BIC")]
+    UnknownParticipant,
+    /// The account is listed under another BIC.
+    #[error("the account is listed under another BIC; each BIC needs accounts of its own")]
+    AccountListed,
+    /// The member was admitted without a node, and has named none since.
+    #[error("the member has no node; give it a node key and an address first")]
+    NoNode,
 }

@@ -49,6 +49,8 @@ impl Domain {
     pub const LISTING: Self = Self::named("epochal listing");
     /// The overseer and the digests of all listings.
     pub const DIRECTORY: Self = Self::named("epochal directory");
+    /// The [`Scheme`](crate::Scheme) in that directory.
+    pub const SCHEME: Self = Self::named("epochal scheme");
     /// The key with which a payment's details are encrypted.
     pub const CONTENT_KEY: Self = Self::named("epochal content key");
     /// The key from which the content keys of a series of seals are derived.

@@ -2,7 +2,7 @@
 //!
 //! The book has a count and a digest of all the client's keys, against which the signer proves its own copy, and the latest of those
 //! keys. A request for the book says through which position its signer has found its keys unused. The ledger need only stop a key
-//! that was used after that. `docs/ledger.md` has the rules.
+//! that was used after that. `docs/reference/ledger.md` has the rules.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

@@ -1,5 +1,5 @@
 //! What every party must agree on: keys, committees, requests, blocks, certificates and proofs, and the
-//! [`LightClient`] that verifies them. `docs/protocol.md` describes the protocol, and `docs/formats.md` the
+//! [`LightClient`] that verifies them. `docs/internals/protocol.md` describes the protocol, and `docs/reference/formats.md` the
 //! bytes.
 //!
 //! A client signs a [`Request`]. A leader orders it in a [`Block`], whose execution gives it an [`Entry`] in
@@ -28,6 +28,7 @@ mod committee;
 pub mod compact;
 mod currency;
 mod curves;
+mod date;
 mod details;
 mod directory;
 mod ed25519;
@@ -47,6 +48,7 @@ pub mod log_tree;
 pub mod meter;
 mod motion;
 mod movement;
+mod name;
 mod netting;
 pub mod notes;
 mod operation;
@@ -56,12 +58,15 @@ mod proofs;
 mod recent_joins;
 mod records;
 mod request;
+mod request_map;
 mod scattered;
+mod scheme;
 mod signing_domain;
 mod slot;
 mod spending;
 mod stand_in;
 pub mod state_tree;
+mod time_zone;
 mod timeout;
 mod transfer;
 mod units;
@@ -80,6 +85,7 @@ pub use checkpoint::*;
 pub use committee::*;
 pub use currency::*;
 pub use curves::TOY_SIGNATURES;
+pub use date::Date;
 pub use details::*;
 pub use directory::*;
 pub use ed25519::*;
@@ -96,6 +102,7 @@ pub use list::*;
 pub use listing::*;
 pub use motion::*;
 pub use movement::*;
+pub use name::*;
 pub use netting::*;
 pub use operation::*;
 pub use possession::*;
@@ -103,11 +110,14 @@ pub use posting::*;
 pub use proofs::*;
 pub use records::*;
 pub use request::*;
+pub use request_map::*;
 pub use scattered::*;
+pub use scheme::*;
 pub use signing_domain::*;
 pub use slot::*;
 pub use spending::*;
 pub use stand_in::*;
+pub use time_zone::{ClockChange, SummerTime, TimeZone};
 pub use timeout::*;
 pub use transfer::*;
 pub use units::*;

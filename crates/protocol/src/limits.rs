@@ -56,8 +56,20 @@ pub const MAX_URL_BYTES: usize = 128;
 pub const MAX_SETTLEMENT_ACCOUNTS: usize = 64;
 /// The most credentials that one member may list.
 pub const MAX_CREDENTIALS: usize = 256;
+/// How many of a member's latest revocations of credentials the ledger keeps.
+pub const KEPT_REVOCATIONS: u64 = 4096;
 /// After so many changes of its BIC, a member is given no other. Its last can still be taken away.
 pub const MAX_BIC_CHANGES: usize = 128;
+/// The most changes of the cut-off, past and to come.
+pub const MAX_CUTOFF_CHANGES: usize = 1024;
+/// The most indirect participants.
+pub const MAX_PARTICIPANTS: usize = 4096;
+/// The most accounts that one of them may have at once.
+pub const MAX_PARTICIPANT_ACCOUNTS: usize = 8;
+/// How often an account may ever be listed under one participant's BIC.
+pub const MAX_ASSIGNMENTS_OF_A_BIC: usize = 32;
+/// The same for all their BICs together.
+pub const MAX_ASSIGNMENTS: usize = 16_384;
 /// The most credentials that the overseer may have.
 pub const MAX_OVERSEER_CREDENTIALS: usize = 4;
 /// The most bytes of sealed details that one request may carry.

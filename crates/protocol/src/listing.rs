@@ -97,6 +97,12 @@ pub struct MemberListing {
 }
 
 impl MemberListing {
+    /// Whether it has a BIC, which is in its long form, or has had it.
+    pub fn has_had(&self, bic: &str) -> bool {
+        let mut all = self.former_bics.iter().map(|former| &former.bic).chain([&self.bic]);
+        all.any(|own| own.as_deref() == Some(bic))
+    }
+
     /// Its BIC at a position. The listing must be no older than that.
     pub fn bic_at(&self, position: Position) -> Option<&str> {
         let former = self.former_bics.iter().find(|former| position < former.until);

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, Currency, Freeze, GovernorId, MemberId, Overseer, Position, PublicKey, Signature, Stake,
+    ClientId, Currency, CutoffChange, Freeze, GovernorId, MemberId, Overseer, Position, PublicKey, Signature,
+    Stake,
 };
 
 /// What the governors can decide.
@@ -161,6 +162,45 @@ pub enum Motion {
         /// At most [`MAX_TERM_SECONDS`](crate::limits::MAX_TERM_SECONDS). With zero, leaders change several times a second.
         seconds: u32,
     },
+    /// Sets when business days end, from one date until that of any later change.
+    SetCutoff(CutoffChange),
+    /// Sets the longest that a hold between two banks lasts, from now on. One that asks for longer gets this long.
+    SetTimeLimit {
+        /// From 1 to [`MAX_HOLD_SECONDS`](crate::limits::MAX_HOLD_SECONDS), or no limit.
+        seconds: Option<u32>,
+    },
+    /// Sets the [largest amount](crate::LargestAmount) of a payment between two banks.
+    SetLargestAmount {
+        /// A registered currency.
+        currency: Currency,
+        /// In minor units, or no limit.
+        amount: Option<u64>,
+        /// Whether it binds only holds.
+        holds_only: bool,
+    },
+    /// Lets a member list accounts under the BIC of an [indirect participant](crate::Participant).
+    AddParticipant {
+        /// The member.
+        sponsor: MemberId,
+        /// The participant's BIC, in [the long form](crate::is_bic).
+        bic: String,
+        /// Its name.
+        name: String,
+    },
+    /// Takes an indirect participant out of the directory. Its accounts stay with its sponsor.
+    DropParticipant {
+        /// Its BIC.
+        bic: String,
+    },
+    /// Admits a member that runs no node. Its ceiling is zero.
+    AdmitWithoutNode {
+        /// The member's name.
+        name: String,
+        /// The key that will sign its administrative requests.
+        operator_key: PublicKey,
+        /// Its proof of possession, for [`KeyUse::Signing`](crate::KeyUse::Signing).
+        operator_proof: Signature,
+    },
 }
 
 /// The first protocol version in which a leader stays until somebody objects.
@@ -300,6 +340,27 @@ impl Display for Motion {
             }
             Self::SetTerm { seconds } => {
                 write!(f, "a term of {seconds} s for a leader that nobody objects to")
+            }
+            Self::SetCutoff(CutoffChange { from, cutoff }) => {
+                write!(f, "ending each business day from {from} at {cutoff}")
+            }
+            Self::SetTimeLimit { seconds: Some(seconds) } => {
+                write!(f, "a time limit of {seconds} s for holds between banks")
+            }
+            Self::SetTimeLimit { seconds: None } => f.write_str("no time limit for holds between banks"),
+            Self::SetLargestAmount { currency, amount: Some(amount), holds_only } => {
+                let what = if *holds_only { "hold" } else { "payment" };
+                write!(f, "at most {amount} minor units of {currency} in one {what} between banks")
+            }
+            Self::SetLargestAmount { currency, amount: None, .. } => {
+                write!(f, "no largest amount in {currency}")
+            }
+            Self::AddParticipant { sponsor, bic, name } => {
+                write!(f, "reaching {name:?} under the BIC {bic:?} through member {sponsor}")
+            }
+            Self::DropParticipant { bic } => write!(f, "dropping the indirect participant {bic:?}"),
+            Self::AdmitWithoutNode { name, operator_key, .. } => {
+                write!(f, "admitting {name:?} with no node, operator key {operator_key}")
             }
         }
     }

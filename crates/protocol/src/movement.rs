@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// Why money moved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum MovementKind {
     /// A plain transfer, or the counter-transfer of a hold.

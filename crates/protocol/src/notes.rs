@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::limits::KEPT_REVOCATIONS;
 use crate::state_tree::Record;
 use crate::{
-    AccountId, ApprovalRule, BusinessDays, Caps, ClientId, Hash, Invalid, ListedCredential, MemberId,
-    MemberListing, PaymentId, Position, Quota, Segments, Time,
+    AccountId, ApprovalRule, BusinessDays, Caps, ClientId, CutoffChange, Hash, Invalid, ListedCredential,
+    MemberId, MemberListing, PaymentId, Position, Quota, Segments, Time,
 };
 
 /// The records in a member's profile.
@@ -50,7 +51,7 @@ pub enum Key {
 /// What a client may pay from an account that it does not own, and what it has.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Allowance {
-    /// The cut-off of the business day in which `spent` was spent.
+    /// The [name](HeaderPrefix::cutoff) of the business day in which `spent` was spent.
     pub day: Time,
     /// In minor units.
     pub spent: u64,
@@ -119,13 +120,15 @@ pub fn epoch_length(first_leaf: &[Record]) -> Result<Duration, Invalid> {
 /// The ledger's header, as far as its table of profiles.
 #[derive(Debug, BorshDeserialize)]
 pub struct HeaderPrefix {
-    _senders: [Table; 3],
+    _clients: Table,
+    members: Table,
+    _governors: Table,
     rules: Rules,
     _threshold_to_since: [u8; 44],
     _roll_call: Phase,
     _forfeited_to_spare_rings: [u8; 32],
     _enacted_to_seats: [Table; 3],
-    /// When the current business day ends.
+    /// The name of the current business day. It is when that ends, unless the governors have changed the cut-off.
     pub cutoff: Time,
     _holds: ([u64; 2], [Table; 2]),
     _closed_at: Position,
@@ -149,9 +152,18 @@ enum Phase {
 }
 
 impl HeaderPrefix {
-    /// When the network's business days end.
-    pub fn business_days(&self) -> BusinessDays {
-        BusinessDays { day_seconds: self.rules.day_seconds, cutoff_seconds: self.rules.cutoff_seconds }
+    /// How many members have been admitted, founders included.
+    pub fn member_count(&self) -> u32 {
+        self.members.0 as u32
+    }
+
+    /// When the network's business days end, given the changes in its [`Scheme`](crate::Scheme).
+    pub fn business_days(&self, changes: Vec<CutoffChange>) -> BusinessDays {
+        BusinessDays {
+            day_seconds: self.rules.day_seconds,
+            cutoff_seconds: self.rules.cutoff_seconds,
+            changes,
+        }
     }
 
     /// The addresses of a member's profile, if it has one. It never moves.
@@ -168,11 +180,19 @@ pub struct ProfilePrefix {
     pub treasury: Option<ClientId>,
     _digest: [u8; 32],
     _listing: MemberListing,
-    _credentials: Vec<ListedCredential>,
-    notes: [Vec<u64>; 3],
+    /// The credentials that the member has listed.
+    pub credentials: Vec<ListedCredential>,
+    notes: [Vec<u64>; 4],
+    revocations: u64,
+    first_revocation: u64,
 }
 
 impl ProfilePrefix {
+    /// The addresses of the keys of the credentials that the member has most recently revoked, in no order.
+    pub fn revocations(&self) -> Range<u64> {
+        self.first_revocation..self.first_revocation.saturating_add(self.revocations.min(KEPT_REVOCATIONS))
+    }
+
     /// The addresses of each segment of a table. None ever moves, and nor does a note.
     pub fn segments(&self, table: usize) -> Vec<Range<u64>> {
         let segment = |(nth, &base): (usize, &u64)| {

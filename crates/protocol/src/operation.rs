@@ -10,7 +10,7 @@ use crate::{
     AccountId, ApiEndpoint, ApprovalRule, BlsSignature, Caps, ClientId, CounterTransfer, Currency, Details,
     EncryptionKey, Endorsement, Epoch, Evidence, Exchange, Freeze, GovernorId, HoldId, ListedCredential,
     MemberId, Motion, PaymentId, Position, PublicKey, QueuedPayment, Reference, Signature, Stake, Transfer,
-    UNTIL_DEADLINE, VotingKey, limits,
+    UNTIL_DEADLINE, VotingKey, is_name, limits,
 };
 
 /// In whose name a request is signed.
@@ -329,7 +329,8 @@ pub enum Operation {
         proof: RangeProof,
     },
     /// Lets another client of the same member pay from an account, changes its caps, or ends that. The account's owner
-    /// may send it, and so may the member's operator.
+    /// may send it, and so may the member's operator. From protocol version 4, the operator may name the owner itself, to
+    /// cap what that pays.
     SetAllowance {
         /// The shared account.
         account: AccountId,
@@ -407,6 +408,22 @@ pub enum Operation {
         node_key: PublicKey,
         /// The cosigner's own key.
         cosigner: PublicKey,
+    },
+    /// Replaces the accounts of an indirect participant that the member sponsors.
+    SetParticipantAccounts {
+        /// The participant's BIC.
+        bic: String,
+        /// Accounts of the member's clients that are listed under no other BIC, at most one for each currency.
+        accounts: Vec<AccountId>,
+    },
+
+    // From an operator, or a client that owns one of the bank's listed accounts, since protocol version 4.
+    /// Signs a bank off, so that other banks can place no hold for it, or signs it on again.
+    SetSignedOff {
+        /// The BIC of an indirect participant that the member sponsors, or else it is the member itself with all of those.
+        participant: Option<String>,
+        /// Whether it is signed off from now on.
+        signed_off: bool,
     },
 }
 
@@ -486,6 +503,16 @@ impl Operation {
             | Approve(Motion::SetBic { .. } | Motion::SetOverseer { .. } | Motion::SetSpareStake { .. }) => 2,
             CosignedAnswer { .. } | NameCosigner { .. } => crate::ENDORSED_FROM_VERSION as u8,
             Approve(Motion::SetTerm { .. }) => crate::STAYS_FROM_VERSION as u8,
+            SetParticipantAccounts { .. }
+            | SetSignedOff { .. }
+            | Approve(
+                Motion::SetCutoff(_)
+                | Motion::SetTimeLimit { .. }
+                | Motion::SetLargestAmount { .. }
+                | Motion::AddParticipant { .. }
+                | Motion::DropParticipant { .. }
+                | Motion::AdmitWithoutNode { .. },
+            ) => crate::SCHEME_FROM_VERSION as u8,
             _ => 1,
         }
     }
@@ -523,7 +550,9 @@ impl Operation {
                 matches!(sender, Sender::Node(_))
             }
             RecoverOperatorKey { .. } => matches!(sender, Sender::Recovery(_)),
-            SetAllowance { .. } => matches!(sender, Sender::Client(_) | Sender::Operator(_)),
+            SetAllowance { .. } | SetSignedOff { .. } => {
+                matches!(sender, Sender::Client(_) | Sender::Operator(_))
+            }
             CancelKeyChange => matches!(sender, Sender::Operator(_) | Sender::Recovery(_)),
             _ => matches!(sender, Sender::Operator(_)),
         };
@@ -553,9 +582,11 @@ impl Operation {
             SetAddress { address } | Approve(Motion::Admit { address, .. }) if !is_address(address) => {
                 Some("an address is host:port, in at most 96 bytes")
             }
-            Approve(Motion::Admit { name, .. }) if !is_name(name) => {
-                Some("a name is 1 to 64 printable bytes")
-            }
+            Approve(
+                Motion::Admit { name, .. }
+                | Motion::AdmitWithoutNode { name, .. }
+                | Motion::AddParticipant { name, .. },
+            ) if !is_name(name) => Some("a name is 1 to 64 printable bytes"),
             _ => None,
         }
     }
@@ -568,11 +599,6 @@ pub fn is_address(text: &str) -> bool {
     text.len() <= limits::MAX_ADDRESS_BYTES
         && text.bytes().all(|byte| byte.is_ascii_graphic())
         && text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && is_port(port))
-}
-
-/// Whether `text` can name a member or a network.
-pub fn is_name(text: &str) -> bool {
-    (1..=limits::MAX_NAME_BYTES).contains(&text.len()) && !text.chars().any(char::is_control)
 }
 
 impl std::fmt::Display for Sender {

@@ -177,7 +177,10 @@ impl Operation {
                 &Self::RotateOperatorKey { key, proof }
                 | &Self::SetRecoveryKey { key, proof }
                 | &Self::RecoverOperatorKey { key, proof }
-                | &Self::Approve(Motion::ReplaceGovernor { key, proof, .. }),
+                | &Self::Approve(
+                    Motion::ReplaceGovernor { key, proof, .. }
+                    | Motion::AdmitWithoutNode { operator_key: key, operator_proof: proof, .. },
+                ),
             ) => KeyUse::Signing.check(key, proof),
             (Sender::Operator(member), &Self::RotateNodeKey { key, proof }) => {
                 KeyUse::Node(member).check(key, proof)

@@ -62,6 +62,8 @@ pub enum SigningDomain {
     Endorsement,
     /// The secret of a sender's outboxes. The signature is that secret, so it is never stored or sent.
     Outbox,
+    /// Who is to relay a block's shards, by its leader's node key.
+    Relays,
 }
 
 impl SigningDomain {
@@ -81,6 +83,7 @@ impl SigningDomain {
             Self::Cosigner => b"epochal/cosigner/",
             Self::Endorsement => b"epochal/endorsement/",
             Self::Outbox => b"epochal/outbox/",
+            Self::Relays => b"epochal/relays/",
         };
         [label, &network.0].concat()
     }

@@ -147,7 +147,7 @@ fn is_revoked(window: &Record) -> bool {
 /// begins at a multiple of eight records, so all of it is in their leaf.
 #[derive(BorshDeserialize)]
 struct MemberPrefix {
-    _name: String,
+    name: String,
     _ceiling: [u64; 2],
     _ceiling_dates_from: Option<u64>,
     _awaited: Awaited,
@@ -194,6 +194,13 @@ impl SlotProof {
     pub fn key_of(&self, client: ClientId, root: &Hash) -> Result<Option<PublicKey>, Invalid> {
         let slot = self.records(Slot::Window(Sender::Client(client)), root)?.first_chunk();
         Ok(slot.filter(|[window, _]| !is_revoked(window)).map(|[_, key]| PublicKey(*key)))
+    }
+
+    /// Verifies a member's name, from the proof of its operator's window. It is `None` if there is no such member.
+    pub fn name_of(&self, member: MemberId, root: &Hash) -> Result<Option<String>, Invalid> {
+        let record = self.records(Slot::Window(Sender::Operator(member)), root)?.get(2..);
+        let prefix = record.map(|record| MemberPrefix::deserialize(&mut record.as_flattened()));
+        Ok(prefix.transpose().or(Err(Invalid::Proof))?.map(|prefix| prefix.name))
     }
 
     /// Verifies, from the first leaf of the state, since when the ledger has kept tags.

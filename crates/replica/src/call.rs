@@ -262,7 +262,7 @@ pub enum CallError {
     PendingWithoutQuorum,
     /// The shell says this of a call that is beyond its credential's role.
     #[error(
-        "this credential may only pay for its own client, and read those of its receipts that hold no other's payment; ask your bank for anything else"
+        "this credential may only pay for its own client, settle its own queued payments and deals, and read those of its receipts that hold no other's payment; ask your bank for anything else"
     )]
     Forbidden,
     /// The node counts that part of the history as held, but cannot read or prove it just now.

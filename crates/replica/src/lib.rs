@@ -33,6 +33,7 @@ mod site;
 mod status;
 pub mod streams;
 mod task;
+mod trace;
 mod tuning;
 
 // The router, and what it lends to every part.
@@ -61,14 +62,15 @@ pub use blocks::{IdleWorkers, Shard};
 pub use call::*;
 pub use event::*;
 pub use execution::{
-    Command, Executor, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Receipts, Report, Subject,
+    Command, Executor, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, HashJob, Hashed, Query,
+    Receipts, Report, Subject,
 };
-pub use grievance::Grievance;
+pub use grievance::{Condition, Grievance};
 pub use job::{Job, JobResult, JobStep};
 pub use message::*;
 pub use peers::Activity;
 pub use replica::{Replica, Setup};
-pub use site::{Audience, SiteName};
+pub use site::{Audience, RelayPlan, SiteName};
 pub use status::*;
 pub use sync::state::{StateSyncAnswer, StateSyncMessage, StateSyncProgress, StateSyncTuning, Want};
 pub use task::*;

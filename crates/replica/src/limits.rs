@@ -73,10 +73,11 @@ pub(crate) const READS_PER_PEER: usize = 10;
 pub(crate) const PAGE_BYTES: usize = 1 << 20;
 /// Checkpoints in one answer.
 pub(crate) const CHECKPOINT_PAGE: usize = 8;
-/// The bytes of a replay's entries that are given to the executor at a time, that may be with it, and that are fetched
-/// ahead of those at least. The last must hold the largest block.
+/// The bytes of a replay's entries that may be with the executor. It fetches pages for some blocks while it runs one and hashes
+/// two more, so this holds several of the largest.
+pub(crate) const REPLAY_IN_FLIGHT_BYTES: usize = 16 << 20;
+/// Those that are given to it at a time, and that are fetched ahead at least. The last must hold the largest block.
 pub(crate) const REPLAY_STEP_BYTES: usize = 512 << 10;
-pub(crate) const REPLAY_IN_FLIGHT_BYTES: usize = 4 * REPLAY_STEP_BYTES;
 pub(crate) const REPLAY_AHEAD_BYTES: usize = 16 << 20;
 /// The most entries that are asked for at once, which are about a page of transfers. A server reads whole records for both ends
 /// of a page, so smaller ones cost it several times what it sends.

@@ -14,7 +14,7 @@ use epochal_protocol::{
 use crate::limits;
 use crate::site::{Audience, MAX_SITES};
 use crate::streams::TrafficClass;
-use crate::{Grievance, Shard, SiteName, StateSyncMessage};
+use crate::{Condition, Grievance, Shard, SiteName, StateSyncMessage};
 
 /// A message from one node to another. The order of the variants is part of the wire format. The tags 27 to 31
 /// were those of lanes in wire version 8.
@@ -210,6 +210,15 @@ pub enum Message {
         /// Why.
         grievance: Grievance,
     },
+    /// How the sender is faring under this view's leader.
+    Condition {
+        /// The view's epoch.
+        epoch: Epoch,
+        /// The view.
+        view: View,
+        /// What it says.
+        condition: Condition,
+    },
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -267,6 +276,9 @@ impl Message {
             Self::OutOfReach(members) if members.len() > MAX_SEATS => Err(Invalid::Shape("too many members")),
             Self::Shard(Shard { audience: Audience::Outside(sites), .. }) if sites.len() > MAX_SITES => {
                 Err(Invalid::Shape("too many sites"))
+            }
+            Self::Shard(Shard { audience: Audience::Planned(plan), .. }) if plan.is_too_long() => {
+                Err(Invalid::Shape("too many relays"))
             }
             _ => Ok(()),
         }
@@ -351,6 +363,7 @@ impl Message {
             | Self::RollCall { epoch, .. }
             | Self::Relayers { epoch, .. }
             | Self::Objection { epoch, .. }
+            | Self::Condition { epoch, .. }
             | Self::Backlog { epoch, .. } => *epoch,
             _ => return None,
         })

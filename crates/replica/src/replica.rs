@@ -297,9 +297,9 @@ impl Replica {
         self.start_up();
         self.report_lag();
         // Consensus, which others are waiting for.
-        self.object();
         self.rest();
         self.check_view_timeout();
+        self.object();
         self.lead();
         self.vote();
         self.confirm();
@@ -375,7 +375,9 @@ impl Replica {
             return;
         }
         let (lag, is_live) = (self.catch_up.lag(now), self.catch_up.is_live());
-        for refusal in self.requests.review(now, lag, is_live, self.catch_up.executor_mut(), &mut self.out) {
+        let (may_queue, executor) =
+            (self.pacemaker.is_wait_explained(&self.cx), self.catch_up.executor_mut());
+        for refusal in self.requests.review(now, may_queue, lag, is_live, executor, &mut self.out) {
             self.refuse(refusal);
         }
         let (route, scale) = (self.route(), |full| self.ordering.scale(full));
@@ -744,6 +746,9 @@ impl Replica {
         // Its pledge syncs the log first, so whoever signs a checkpoint can serve all that leads to it.
         if let Some(checkpoint) = self.epoch.checkpoint().filter(|_| can_sign) {
             _ = self.safety.sign_checkpoint(checkpoint);
+        }
+        if let Some(checkpoint) = self.epoch.checkpoint().filter(|_| !can_sign) {
+            _ = self.safety.open_first_term(checkpoint);
         }
         if let Some(quorum) = self.safety.recorded_close() {
             self.epoch.handover().on_recorded_sum(&self.cx, quorum);

@@ -2,8 +2,10 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::{SeatIndex, Signature};
 use serde::{Deserialize, Serialize};
 
 const NAME_BYTES: usize = 32;
@@ -25,6 +27,18 @@ pub enum Audience {
     Outside(Vec<SiteName>),
     /// The nodes that declare this site.
     Site(SiteName),
+    /// The site for which the leader's plan names this relay.
+    Planned(Arc<RelayPlan>),
+}
+
+/// The relays of one block in each site. A shard then reaches another site from a peer that is not the leader, so the leader
+/// signs who is to relay it. Any peer could otherwise make every node a relay.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RelayPlan {
+    /// Each site's relays take the shards in turn. The leader's own site is first, and its relays pass theirs to the others.
+    pub sites: Vec<(SiteName, Vec<SeatIndex>)>,
+    /// By the leader's node key, on the block's id and those sites.
+    pub signature: Signature,
 }
 
 impl Audience {

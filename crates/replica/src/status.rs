@@ -42,7 +42,6 @@ pub struct Status {
     /// Whether it has caught up, can serve the whole history, and has seen a commit above its last vote before it started.
     pub whole: bool,
     /// Whether the node answers clients, and has a recent certificate.
-    #[serde(default)]
     pub serving: bool,
     /// Whether it is serving, and is not a validator that has yet to fetch history which the others hold. A rolling
     /// replacement goes by this, and would otherwise erase the last copy.
@@ -63,7 +62,6 @@ pub struct Status {
     /// The round-trip time within which this node reaches a quorum, in microseconds.
     pub round_trip_us: u64,
     /// The length of the present leader's short term, in microseconds. It grows with the rounds, and while leaders have backlogs.
-    #[serde(default)]
     pub term_us: u64,
     /// The latest objection that this node has heard from each member since it started.
     #[serde(default)]
@@ -97,7 +95,6 @@ pub struct Status {
     /// The number of requests in the mempool.
     pub held_requests: usize,
     /// For how many microseconds each limit has held requests back since the node started.
-    #[serde(default)]
     pub limited_us: BTreeMap<String, u64>,
 }
 
@@ -147,7 +144,6 @@ pub struct SeatStatus {
     /// How long ago this node last saw it vote, if it has since it started.
     pub voted_ms_ago: Option<u64>,
     /// It has voted lately, but has since fallen silent or said that it cannot vote, or it lacks a link to other voters.
-    #[serde(default)]
     pub unreliable: bool,
 }
 

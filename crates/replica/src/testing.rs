@@ -325,8 +325,8 @@ pub(crate) fn genesis(stakes: &[u64]) -> Genesis {
         time: START,
         version: epochal_protocol::VERSION,
         directory: GenesisDirectory {
-            overseer: None,
             members: (0..stakes.len() as u32).map(listing).collect(),
+            ..Default::default()
         },
         tags: None,
         predecessor: None,

@@ -32,6 +32,9 @@ pub struct Tuning {
     /// An erasure-coded block gets enough relays that each sends about this many bytes, or several times as many
     /// within one site.
     pub relay_bytes: usize,
+    /// A leader that would send other sites more than this for one block has the relays of its own site send it instead. That
+    /// adds a short hop. The default takes as long on a link of 2.5 Gbit/s.
+    pub leader_bytes: usize,
     /// For which blocks a leader asks for confirmations. Each commits sooner, and costs every validator a second
     /// pairing.
     pub confirm: Confirm,
@@ -47,8 +50,7 @@ pub struct Tuning {
     pub vast_seats: usize,
     /// How long a roll call stays open for those who have not answered.
     pub grace_ms: u64,
-    /// Blocks that are this far below the last commit are not fetched, and their signatures are not checked. A node that
-    /// lacks one replays entries.
+    /// Blocks that are this far below the last commit are not fetched. A node that lacks one replays entries.
     pub far_blocks: u64,
     /// How fast a node backfills old history after a state sync. It slows to a fifth of this while pings come back late.
     pub backfill_bytes_per_s: u64,
@@ -70,7 +72,7 @@ pub enum Confirm {
     /// will carry their QCs.
     Ending,
     /// Those of [`Self::Ending`], large blocks, and any block while QC latency is high and processors are idle. A vast
-    /// committee confirms only the first kind.
+    /// committee confirms the first kind, and all with requests while its rounds do not queue.
     Gainful,
     /// Every block.
     Always,
@@ -95,6 +97,7 @@ impl Default for Tuning {
             window: None,
             direct_bytes: 1 << 20,
             relay_bytes: 512 << 10,
+            leader_bytes: 1536 << 10,
             confirm: Confirm::Gainful,
             qcs_on_workers: false,
             lanes: (),

@@ -84,6 +84,7 @@ impl LogWatermarks {
 
     /// Takes the disk's report, and gives the tasks that can now run.
     pub fn advance(&mut self, written: Position, synced: Position) -> impl Iterator<Item = Task> {
+        debug_assert!(synced <= written, "only what was written is synced");
         // State sync moves the log from another lane, so reports can overtake one another.
         let (written, synced) = (written.max(self.written), synced.max(self.synced));
         (self.written, self.synced) = (written, synced);

@@ -41,6 +41,9 @@ pub struct Options {
     /// A segment ends at the first sync after it reaches this size. Start-up reads about one, and
     /// its index is in memory until then.
     pub segment_bytes: u64,
+    /// The first segment after a start, or after the close of an epoch, is shorter by this many bytes. Validators that each
+    /// draw their own then end their segments at different moments, so no quorum waits for the work that this brings.
+    pub stagger_bytes: u64,
     /// Should be random and secret, so that no client can make a request look like a record of the log.
     pub salt: u64,
     /// Where [`Store::archive`](crate::Store::archive) sends sealed segments.
@@ -80,6 +83,7 @@ impl Default for Options {
             redo_threads: 1,
             sync_threads: 1,
             segment_bytes: 64 << 20,
+            stagger_bytes: 0,
             salt: 0,
             archive: None,
             keep_segments: None,

@@ -1,5 +1,5 @@
 //! Durable storage for a validator: the block log and its indexes, the state file, checkpoints, the signing record
-//! and the archive. `docs/storage.md` lists the files. Each module gives its own format, and `tests/fixtures` pins the bytes.
+//! and the archive. `docs/internals/disk.md` lists the files. Each module gives its own format, and `tests/fixtures` pins the bytes.
 //!
 //! A driver opens a [`Store`], gives it batches of [`Task`]s, one [`Lane`] to a thread, and passes on the
 //! [`TaskResult`]s. The crate has no clock, and starts no thread unless its [`Options`] allow it, so the

@@ -1,6 +1,6 @@
 //! Runs work side by side: that of recovery, the archive's segments, and the two syncs of a vote.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::mpsc;
 
@@ -34,6 +34,26 @@ pub fn each<T: Sync, R: Send>(items: &[T], work: impl Fn(usize, &T) -> R + Sync)
         Ok::<_, Infallible>(())
     });
     results.into_inner().into_values().collect()
+}
+
+/// Passes each item to `consume`, in order, with what `prepare` made of it. So many items are prepared at once, each on a thread
+/// of its own unless that is only one. It stops at the first error.
+pub fn ahead<T: Copy + Send, P: Send, E>(
+    at_once: usize,
+    mut items: impl Iterator<Item = T>,
+    prepare: impl Fn(T) -> P + Sync,
+    mut consume: impl FnMut(T, P) -> Result<(), E>,
+) -> Result<(), E> {
+    std::thread::scope(|scope| {
+        let (prepare, mut window) = (&prepare, VecDeque::new());
+        let spawn = |item| std::thread::Builder::new().spawn_scoped(scope, move || prepare(item)).ok();
+        loop {
+            let more = items.by_ref().take(at_once.max(1) - window.len());
+            window.extend(more.map(|item| (item, if at_once > 1 { spawn(item) } else { None })));
+            let Some((item, thread)) = window.pop_front() else { return Ok(()) };
+            consume(item, thread.map_or_else(|| prepare(item), |it| it.join().expect("a thread panicked")))?;
+        }
+    })
 }
 
 /// Runs two jobs, side by side unless there is only one thread.
@@ -76,4 +96,25 @@ pub fn pipe<T: Send, R>(
             produce(&consume)
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    use super::*;
+
+    #[test]
+    fn items_are_consumed_in_order_and_only_a_few_are_prepared_beyond_an_error() {
+        for at_once in [0, 1, 4] {
+            let (prepared, mut consumed) = (AtomicUsize::new(0), Vec::new());
+            let prepare = |item: usize| (prepared.fetch_add(1, SeqCst), 10 * item).1;
+            let outcome = ahead(at_once, 0..100, prepare, |item, made| {
+                consumed.push(made);
+                if item < 5 { Ok(()) } else { Err(item) }
+            });
+            assert_eq!((outcome, consumed), (Err(5), vec![0, 10, 20, 30, 40, 50]));
+            assert_eq!(prepared.into_inner(), 5 + at_once.max(1));
+        }
+    }
 }

@@ -12,6 +12,7 @@
 mod indexing;
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use epochal_consensus::{Keyring, Pledge, Signed, SigningRecord};
@@ -62,6 +63,9 @@ use crate::task::{
 };
 use crate::{Archive, Disk, Options, StoreError, backup, evidence, parallel, recovery, turn};
 
+/// From this [width](Archive::width) on, an archive's link has room for two rounds at once.
+const WIDE_ARCHIVE: usize = 6;
+
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
 
 /// About how far these blocks take a log that has this `end`. Only execution shows how many entries the ledger adds of its own.
@@ -93,6 +97,7 @@ pub struct Store {
     reexecution: Mutex<Reexecution>,
     public: Mutex<PublicState>,
     follower: OnceLock<Box<dyn Fn(Vec<Execution>) + Send + Sync>>,
+    is_catching_up: AtomicBool,
 }
 
 /// What the background lane and the threads for the archives tell each other.
@@ -280,6 +285,7 @@ impl Store {
             log: Mutex::new((log, signing_folder)),
             changes: state_file.changes.clone(),
             pages: state_file.pages.clone(),
+            is_catching_up: AtomicBool::new(false),
             page_scrub: Mutex::default(),
             page_read_back: Mutex::new(page_read_back),
             background: Mutex::new((state_file, Backfill::default(), None)),
@@ -380,12 +386,21 @@ impl Store {
         };
         // A summary may need the indexes of pruned segments, so it is made here and not in a lane.
         round.note(sender_ranges::summarise(&self.dir).map(|()| false))?;
-        self.prune(&**archive, round)?;
-        round.note(archiver.search(&self.dir, archive))?;
-        round.note(archiver.upload_checkpoints(&self.dir, archive).map(|()| false))?;
-        for outcome in archiver.upload(&self.dir, archive) {
-            round.note(outcome.map(|()| true))?;
-        }
+        let prune = || self.prune(&**archive);
+        let mut upload = || {
+            let search = archiver.search(&self.dir, archive);
+            let checkpoints = archiver.upload_checkpoints(&self.dir, archive).map(|()| false);
+            let segments =
+                archiver.upload(&self.dir, archive).into_iter().map(|outcome| outcome.map(|()| true));
+            Vec::from_iter([search, checkpoints].into_iter().chain(segments))
+        };
+        // Pruning reads segments back, so on a wide link it goes on beside the uploads.
+        let (pruned, uploaded) = if archive.width() < WIDE_ARCHIVE {
+            (prune(), upload())
+        } else {
+            parallel::join(2, prune, upload)
+        };
+        pruned?.into_iter().chain(uploaded).try_for_each(|outcome| round.note(outcome))?;
         // Only the scrub shows that old objects can be read.
         if round.is_busy && self.public.lock().is_own_within_reach {
             return Ok(());
@@ -421,6 +436,11 @@ impl Store {
         public.suspect_pages.extend(suspects);
         public.is_reading_pages = !read_back.is_done();
         Ok(is_busy || read_back.has_unread())
+    }
+
+    /// How many segments wait for [`Self::protect`] to make or check their parity.
+    pub fn parity_backlog(&self) -> usize {
+        self.dir.catalog().count_parity_due()
     }
 
     /// Has what the start found pruned read back, once in this run. That downloads the archive, so it waits to be asked for.
@@ -537,18 +557,17 @@ impl Store {
     }
 
     /// Prunes those of the next few segments that the archive still has.
-    fn prune(&self, archive: &dyn Archive, round: &mut Round) -> Result<()> {
+    fn prune(&self, archive: &dyn Archive) -> Result<Vec<Result<bool>>> {
         let redo_from = self.background.lock().0.redo_from().unwrap_or_default();
         let due = archive::next_to_prune(&self.dir, redo_from, archive.width());
         let outcomes = parallel::each(&due, |_, segment| archive::confirm(&self.dir, archive, segment));
-        for (segment, outcome) in due.iter().zip(outcomes) {
+        for (segment, outcome) in due.iter().zip(&outcomes) {
             if matches!(outcome, Ok(true)) {
                 let (state_file, ..) = &*self.background.lock();
                 archive::prune(&self.dir, segment, state_file.redo_from().unwrap_or_default())?;
             }
-            round.note(outcome.map(|_| true))?;
         }
-        Ok(())
+        Ok(outcomes.into_iter().map(|outcome| outcome.map(|_| true)).collect())
     }
 
     /// The ranges of positions that are missing from the history, ascending.
@@ -564,6 +583,7 @@ impl Store {
             match task {
                 Task::Append(id, block) => log.append(id, block),
                 Task::Commit(committed) => {
+                    self.is_catching_up.store(committed.commit_proof.is_none(), Ordering::Relaxed);
                     self.changes.note(&committed);
                     log.commit(&committed)?;
                     executions.extend(committed.executions.into_iter().map(|(_, execution)| execution));
@@ -587,6 +607,10 @@ impl Store {
             log.write(syncs_log)?;
             persist()?
         };
+        debug_assert!(
+            !syncs_log || log.is_synced(),
+            "no signature leaves before the blocks that it vouches for"
+        );
         let (written, synced) = self.logged();
         if sync || (written, synced) != before {
             report(TaskResult::Logged { written, synced });
@@ -828,6 +852,7 @@ impl Store {
                 let (sync, begun) =
                     StateSync::begin(self.dir.disk(), state_file, start, self.log_end(), reach)?;
                 *under_way = Some(sync);
+                self.is_catching_up.store(true, Ordering::Relaxed);
                 StateSyncResult::Begun(begun)
             }
             // The sync that it ran beside has ended.
@@ -838,6 +863,7 @@ impl Store {
             }
             (StateSyncTask::Write(chunk, position), Some(sync)) => {
                 sync.write(state_file, &chunk, position)?;
+                sync.memory.add_pages(chunk.pages().count(), self.dir.options().cache_bytes);
                 StateSyncResult::Written
             }
             (StateSyncTask::KeepEffects(effects), Some(sync)) => {
@@ -886,7 +912,7 @@ impl Store {
     fn finish_state_sync(
         &self,
         state_file: &mut StateFile,
-        Remainder { marks, first, effects }: Remainder,
+        Remainder { marks, first, effects, memory }: Remainder,
         tip: Tip,
         commit_proof: CommitProof,
     ) -> Result<Option<RecoveredState>> {
@@ -900,7 +926,8 @@ impl Store {
         drop(effects);
         let segments = self.log_segments_after(marks.oldest());
         let redo = Redo { dir: &self.dir, segments: &segments, marks, tip: &tip };
-        let Some((ledger, marks)) = redo.run(state_file)? else { return Ok(None) };
+        let Some((mut ledger, marks)) = redo.run(state_file)? else { return Ok(None) };
+        ledger.state().take_memory(memory);
         self.log.lock().0.rebase(tip, commit_proof.clone())?;
         state_file.resume(&self.dir, marks)?;
         Ok(Some(RecoveredState {

@@ -387,10 +387,8 @@ pub struct ArchiveReport {
     /// has not shown since the start, or while that archive fails.
     pub is_readable: bool,
     /// Whether the node has yet to read back some of what it found at its start. It reads pruned segments only once it is asked to.
-    #[serde(default)]
     pub is_reading_back: bool,
     /// The last entry that is held and not waived, but has no proof for want of the bridge over a later gap. The node is then not readable.
-    #[serde(default)]
     pub unproved: Option<Position>,
     /// How many public archives the node was given.
     pub configured: usize,

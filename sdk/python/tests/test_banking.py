@@ -1,4 +1,4 @@
-"""What `docs/banking.md` does with the command, in Python, and the vectors that all SDKs share for it."""
+"""What `docs/pay/banking.md` does with the command, in Python, and the vectors that all SDKs share."""
 
 import base64
 import datetime

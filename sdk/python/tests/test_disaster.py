@@ -46,6 +46,8 @@ def test_only_the_digest_leads_a_client_across_a_recovery(tmp_path: Path) -> Non
             assert first is not None
             assert first.entry.epoch == 1
             assert isinstance(informed.log(1)[1].content, epochal.DisasterRecovery)
+            # A node serves history before it serves balances, and the next client is not patient.
+            informed.balance(1)
 
         with (
             pytest.raises(epochal.EpochalError, match="no committee signed"),

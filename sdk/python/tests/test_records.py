@@ -1,4 +1,4 @@
-"""Builds a first state from `docs/records.md` alone, to show that the page agrees with the validators."""
+"""Builds a first state from `docs/reference/records.md` alone, to check that page against the validators."""
 
 import struct
 from collections import defaultdict

@@ -144,7 +144,7 @@ def test_an_idempotency_key_pays_once_across_crashes_and_races(localnet: Localne
 def store(
     localnet: Localnet, client: Client, key: str, until: int | None = None, reference: bytes = bytes(16)
 ) -> epochal.Request:
-    """Leaves the files of a run that is killed before it sends, as `docs/formats.md` gives them."""
+    """Leaves the files of a run killed before it sends, as in `docs/reference/client-files.md`."""
     network, sender, payment = (
         client.light_client.network,
         Sender.client(0),

@@ -1,4 +1,5 @@
 import dataclasses
+import datetime
 import random
 import re
 from pathlib import Path
@@ -14,6 +15,7 @@ from epochal import (
     LightClient,
     Receipt,
     Request,
+    business_days,
     decode,
     encode,
     entry,
@@ -71,6 +73,10 @@ NOT_VARIANTS = (
     epochal.PlacedHold,
     entry.RefusedAt,
     entry.UsedWord,
+    business_days.ClockChange,
+    business_days.Cutoff,
+    business_days.SummerTime,
+    business_days.TimeZone,
 )
 
 
@@ -85,6 +91,9 @@ def reads(value: Any) -> Any:
             return {role: number}
         case entry.SaltedHoldExpired(hold):
             return reads(entry.HoldExpired(hold))
+        case business_days.SetCutoff(day, cutoff):
+            first = datetime.date(1970, 1, 1) + datetime.timedelta(day)
+            return {"set_cutoff": {"from": first.isoformat(), "cutoff": reads(cutoff)}}
         case Request():
             names = ["sender", "sequence", "key", "operation"] + ["deadline"] * (value.deadline is not None)
             names += ["details"] * (value.details is not None)

@@ -5,7 +5,8 @@
 //! leader goes on after a refused fence, as one does that has several in flight.
 //!
 //! The last view is the first of the next epoch. Its leader may open that term ahead, with the save that signs the checkpoint. The
-//! record then names no proposal, and the signed checkpoint stands for one.
+//! record then names no proposal, and the signed checkpoint stands for one. A newcomer signs no checkpoint, and opens the term
+//! with a save that only records the close. Only proposals are released here, so the two saves are the same move.
 
 use crate::explore::{Move, Rules};
 
@@ -103,7 +104,7 @@ impl Fences {
         Some((after, carried.map_or(next, |proposal| next.releasing(proposal))))
     }
 
-    /// The same for the save that signs the checkpoint, and opens the last view's term on a block that is never released.
+    /// The same for the save that records the close, and opens the last view's term on a block that is never released.
     fn closed(&self, state: State, node: Node) -> Option<(Node, State)> {
         let root = Proposal { view: VIEWS, height: 0, block: false };
         let (stamp, proposed_in) = (node.stamp + 1, node.proposed_in);

@@ -1,7 +1,8 @@
 //! Two gateways of one client that share a journal and no lock, one idempotency key, and one look-up of it.
 //!
 //! A request that was signed may run at any time and any number of times, until a fence passes its block of sequences. So nothing
-//! here rests on a timer. Calls end at any point, gateways crash, and a dead gateway's write to the journal may still land.
+//! here rests on a timer. Calls end at any point, gateways crash, a dead gateway's write to the journal may still land, and the store
+//! may go back to before it had the order.
 //!
 //! The first gateway makes the look-up. Whichever has a key file may sign for the key book at any time, which opens the book. That
 //! covers the move from protocol version 3, and a sibling that has yet to notice it.
@@ -39,6 +40,12 @@ pub enum Flaw {
     Early202,
     /// A row is deleted when its order is signed.
     EarlyDelete,
+    /// A gateway signs again because it remembers a row, and does not look whether the store still has it.
+    RemembersRow,
+    /// A call gets 202 on that memory.
+    Stale202,
+    /// The write that puts a new request in a row makes the row if there is none.
+    BlindUpdate,
     /// The ledger does not look at the stamps.
     NoStamps,
     /// A stamp that other keys push out of its bucket is forgotten.
@@ -72,6 +79,7 @@ pub struct Budget {
     pub floods: u8,
     pub crashes: u8,
     pub exports: u8,
+    pub restores: u8,
 }
 
 /// A request: its block, and its `checked_through` unless it has a permanent tag.
@@ -86,6 +94,8 @@ struct Gateway {
     is_journaled: bool,
     /// Whether it has signed the order, and so has it in memory.
     has_signed: bool,
+    /// Whether it has yet to put its last request in the row. Only with [`Flaw::BlindUpdate`] does that change anything.
+    owes_update: bool,
     /// What it has made ready, and whether it has since seen that the order is wanted.
     ready: Option<(Request, bool)>,
     /// The position through which its key file is proved, and whether that has the key.
@@ -194,6 +204,10 @@ impl Gateways {
             next.has_row = true;
             next.write.take().flatten().into_iter().for_each(|own| next.gateways[own].is_journaled = true);
         });
+        step(state.left.restores > 0, "sees the store go back", &|next| {
+            next.left.restores -= 1;
+            (next.has_row, next.write, next.is_promised) = (false, None, false);
+        });
         step(state.has_row && state.uses > 0, "has a gateway delete the row", &|next| next.has_row = false);
     }
 
@@ -205,15 +219,15 @@ impl Gateways {
         });
         step(gateway.has_call, "answers 503", &|next| next.gateways[own].has_call = false);
         if self.looks_up {
-            let may_write = gateway.has_call && !gateway.is_journaled && state.write.is_none();
+            let is_stored = gateway.is_journaled && (state.has_row || self.has(Flaw::Stale202));
+            let may_write = gateway.has_call && !is_stored && state.write.is_none();
             step(may_write, "writes to the journal", &|next| next.write = Some(Some(own)));
-            step(
-                gateway.has_call && (gateway.is_journaled || self.has(Flaw::Early202)),
-                "answers 202",
-                &|next| {
-                    (next.gateways[own].has_call, next.is_promised) = (false, true);
-                },
-            );
+            step(gateway.has_call && (is_stored || self.has(Flaw::Early202)), "answers 202", &|next| {
+                (next.gateways[own].has_call, next.is_promised) = (false, true);
+            });
+            step(gateway.owes_update, "updates the row", &|next| {
+                (next.has_row, next.gateways[own].owes_update) = (true, false);
+            });
             step(state.has_row, "adopts the row", &|next| next.gateways[own].is_journaled = true);
         }
         step(state.left.crashes > 0, "crashes", &|next| {
@@ -235,7 +249,8 @@ impl Gateways {
             let has_key = state.record.is_some() && !self.has(Flaw::SkipsGap);
             next.gateways[own].file = Some((state.position, has_key));
         });
-        let is_wanted = gateway.has_call || gateway.is_journaled;
+        let is_wanted =
+            gateway.has_call || gateway.is_journaled && (state.has_row || self.has(Flaw::RemembersRow));
         let newest = gateway.won.checked_ilog2().map(|block| block as u8);
         let Some(block) = newest.or(self.has(Flaw::Unclaimed).then_some(state.claimed)) else { return };
         match gateway.ready {
@@ -258,6 +273,7 @@ impl Gateways {
                 let block = if self.has(Flaw::LateSequence) { block } else { taken };
                 next.wire.insert((block, checked.map(|read| late.unwrap_or(read))));
                 (next.gateways[own].ready, next.gateways[own].has_signed) = (None, true);
+                next.gateways[own].owes_update |= gateway.is_journaled && self.has(Flaw::BlindUpdate);
                 next.has_row &= !self.has(Flaw::EarlyDelete);
             }),
         }

@@ -556,15 +556,20 @@ fn check_gateway(cases: &mut Cases) {
     let a_move = ("a move to a key book", Budget { claims: 2, ..look_up }, [false, true], true);
     let files =
         ("key files", Budget { calls: 2, claims: 2, floods: 1, exports: 1, ..look_up }, [true; 2], false);
+    let restore = Budget { claims: 2, crashes: 0, restores: 1, ..look_up };
+    let restores = ("a store that goes back", restore, [false, true], true);
+    let restored_book = ("the same with a key book", Budget { claims: 1, ..restore }, [true; 2], true);
     let model =
         |(_, budget, have_key_files, looks_up), flaw| Gateways { budget, have_key_files, looks_up, flaw };
-    for world in [tags, probes, a_move, files] {
+    for world in [tags, probes, a_move, files, restores, restored_book] {
         cases.check(&format!("gateway, {}", world.0), model(world, None), None);
     }
     for (world, failure, flaws) in [
         (tags, DENIED, &[Unclaimed, NoFence, AsksOnce, LateFloor, LateSequence, SignsUnwanted][..]),
         (tags, DENIED, &[JournalUnread, JournalLast, WriteUnawaited]),
         (tags, FORGOTTEN, &[Early202, EarlyDelete]),
+        (restores, DENIED, &[RemembersRow, BlindUpdate]),
+        (restores, FORGOTTEN, &[Stale202]),
         (probes, DENIED, &[ProbeOnlyAsks]),
         (probes, STUCK, &[AnyStamp]),
         (files, TWICE, &[NoStamps, NoCatchAll, TreeUnread, TagsAfterMove, LatePosition]),

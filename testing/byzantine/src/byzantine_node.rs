@@ -70,6 +70,8 @@ pub struct ByzantineNode {
 pub(crate) struct Staying {
     /// The last view whose leader it has objected to.
     pub objected_in: Option<(Epoch, View)>,
+    /// When it next says something false of its condition.
+    pub next_complaint: Time,
     /// The peers whose clocks the replica has been made to ask for.
     pub asked: BTreeSet<PublicKey>,
     /// Votes and QCs that are kept from the replica, each until its time.

@@ -63,7 +63,7 @@ pub enum Lie {
     InventSite,
     /// Tells each peer that it is at that peer's site, and votes there, so that the sums of different sites overlap.
     EverySite,
-    /// Objects to every other leader at once, and ignores objections to itself.
+    /// Objects to every other leader at once, seconds every complaint, and ignores objections to itself.
     Object,
     /// The same, but it tells everyone except the leader.
     HideObjection,

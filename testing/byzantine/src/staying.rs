@@ -3,7 +3,7 @@
 use epochal_consensus::ViewCertificate;
 use epochal_protocol::Time;
 use epochal_protocol::limits::WINDOW;
-use epochal_replica::{Confirm, Event, Grievance, Message, Replica};
+use epochal_replica::{Condition, Confirm, Event, Grievance, Message, Replica};
 
 use crate::{ByzantineNode, Lie};
 
@@ -55,7 +55,7 @@ impl ByzantineNode {
         }
     }
 
-    /// Objects once to each other leader.
+    /// Objects once to each other leader. It also seconds every complaint, excuses every wait, and claims to be the quickest.
     pub(crate) fn object(&mut self, replica: &Replica) {
         let hides = self.tells(Lie::HideObjection);
         if !(hides || self.tells(Lie::Object)) {
@@ -66,6 +66,12 @@ impl ByzantineNode {
             self.view = replica.status().view;
         }
         let (epoch, view) = (self.committee.epoch(), self.view);
+        if self.now >= self.staying.next_complaint {
+            self.staying.next_complaint = self.now + self.timeout;
+            let condition = Condition { complains: true, is_saturated: true, step_us: 1 };
+            self.outbox
+                .push_front((self.now, (self.other_seats(), Message::Condition { epoch, view, condition })));
+        }
         if self.staying.objected_in.replace((epoch, view)) == Some((epoch, view)) || self.leads(view) {
             return;
         }

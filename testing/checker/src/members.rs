@@ -191,9 +191,12 @@ impl Members {
     }
 
     fn admit(&mut self, operation: &Operation, outcome: &Outcome) {
-        if let Operation::Approve(Motion::Admit { ceiling, .. }) = operation
-            && let Outcome::Created(member) = outcome
-        {
+        let ceiling = match operation {
+            Operation::Approve(Motion::Admit { ceiling, .. }) => *ceiling,
+            Operation::Approve(Motion::AdmitWithoutNode { .. }) => Some(Stake(0)),
+            _ => return,
+        };
+        if let Outcome::Created(member) = outcome {
             let member = MemberId(*member as u32);
             self.ceilings.extend(ceiling.map(|ceiling| (member, ceiling)));
             self.ceiling_dates.insert(member, self.roll_calls + 1);

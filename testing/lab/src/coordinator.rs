@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{Position, codec};
+use epochal_protocol::{Position, Time, codec};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::clock::wall_time;
 use crate::plan::Plan;
 use crate::records::{self, HostRecord};
 use crate::spool::{Contents, Spool};
@@ -27,6 +28,8 @@ const RETRY: Duration = Duration::from_millis(200);
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 /// A question is put afresh this often, in case its connection died in silence.
 const ASK_AGAIN: Duration = Duration::from_secs(20);
+/// How often the coordinator's clock is read. The quickest reading counts.
+const CLOCK_READINGS: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Fact {
@@ -46,6 +49,8 @@ pub enum Fact {
 #[expect(clippy::large_enum_variant, reason = "there is one at a time")]
 pub enum Note {
     Ask(Fact),
+    /// Asks for the coordinator's wall time.
+    Clock,
     Ready,
     /// The host's load and events have ended, and this is the highest position that it knows.
     Drained(Position),
@@ -106,6 +111,7 @@ impl Coordinator {
                 () = self.until(|board| board.facts.contains_key(&fact)) => answer = self.board().facts[&fact],
                 _hung_up = stream.read_u8() => return Ok(()),
             },
+            Note::Clock => answer = wall_time().0,
             Note::Ready => self.board.send_modify(|board| _ = board.ready.insert(host)),
             Note::Drained(highest) => self.board.send_modify(|board| _ = board.drained.insert(host, highest)),
             Note::Record(record) => self.record(host, record)?,
@@ -151,6 +157,13 @@ pub struct Line {
     host: usize,
 }
 
+/// The coordinator's answer to a note, with the wall times at which the note was sent and the answer came.
+struct Answer {
+    value: u64,
+    sent: Time,
+    came: Time,
+}
+
 impl Line {
     pub fn new(plan: &Plan, host: usize) -> Self {
         let coordinator = &plan.layout.hosts[plan.layout.gatherer()];
@@ -175,6 +188,23 @@ impl Line {
     }
 
     pub async fn tell(&self, note: &Note) -> Result<u64> {
+        Ok(self.deliver(note).await?.value)
+    }
+
+    /// By how much this host's wall clock is ahead of the coordinator's.
+    pub async fn clock_ahead_us(&self) -> Result<i64> {
+        let (mut quickest, mut ahead_us) = (u64::MAX, 0);
+        for _ in 0..CLOCK_READINGS {
+            let Answer { value, sent, came } = self.deliver(&Note::Clock).await?;
+            if came.0.abs_diff(sent.0) < quickest {
+                quickest = came.0.abs_diff(sent.0);
+                ahead_us = sent.0.midpoint(came.0).wrapping_sub(value).cast_signed();
+            }
+        }
+        Ok(ahead_us)
+    }
+
+    async fn deliver(&self, note: &Note) -> Result<Answer> {
         let bytes = codec::encode(note);
         loop {
             match self.exchange(&bytes).await {
@@ -188,15 +218,16 @@ impl Line {
     }
 
     /// Sends a note and returns its answer, or `None` if the coordinator belongs to another run.
-    async fn exchange(&self, note: &[u8]) -> Result<Option<u64>> {
+    async fn exchange(&self, note: &[u8]) -> Result<Option<Answer>> {
         let mut stream = timeout(CONNECT_LIMIT, TcpStream::connect(&self.address)).await??;
         stream.set_nodelay(true)?;
         if timeout(CONNECT_LIMIT, stream.read_u64()).await?? != self.fingerprint {
             return Ok(None);
         }
         let heading = [self.fingerprint, self.host as u64, note.len() as u64].map(u64::to_be_bytes);
+        let sent = wall_time();
         stream.write_all(heading.as_flattened()).await?;
         stream.write_all(note).await?;
-        Ok(Some(stream.read_u64().await?))
+        Ok(Some(Answer { value: stream.read_u64().await?, sent, came: wall_time() }))
     }
 }

@@ -114,7 +114,11 @@ impl Fleet {
 
     /// Whether it has a process, paused or not.
     pub fn is_alive(&self, validator: u32, part: Part) -> bool {
-        self.pair(validator).slot(part).child.is_some()
+        self.pid(validator, part).is_some()
+    }
+
+    pub fn pid(&self, validator: u32, part: Part) -> Option<u32> {
+        self.pair(validator).slot(part).child.as_ref().map(Child::id)
     }
 
     pub fn start(&self, validator: u32, part: Part) -> Result<()> {
@@ -192,10 +196,14 @@ impl Fleet {
         slot.gauge
     }
 
+    /// All that its processes have printed.
+    pub fn log(&self, validator: u32, part: Part) -> String {
+        String::from_utf8_lossy(&std::fs::read(self.log_of(validator, part)).unwrap_or_default()).into_owned()
+    }
+
     /// The last lines that a process printed.
     pub fn last_words(&self, validator: u32, part: Part) -> String {
-        let log = std::fs::read(self.log_of(validator, part)).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
+        let log = self.log(validator, part);
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(3)..].join(" / ")
     }

@@ -184,7 +184,10 @@ impl Homes {
 
     /// What the command's environment has beyond the lab's.
     pub fn environment(&self, validator: u32, part: Part) -> Vec<(&'static str, OsString)> {
-        self.slow_syncs_of(validator, part).map(SlowSyncs::environment).unwrap_or_default()
+        let slow_syncs = self.slow_syncs_of(validator, part).into_iter().flat_map(SlowSyncs::environment);
+        slow_syncs
+            .chain(self.plan.scenario.trace.then(|| ("RUST_LOG", crate::trace::FILTER.into())))
+            .collect()
     }
 
     /// Makes each later sync take so much longer than the disk needs.

@@ -34,7 +34,7 @@ use crate::records::{self, Gathered, HostRecord, Mark, Records};
 use crate::rude::Flood;
 use crate::unfinished::Unfinished;
 use crate::workload::{Action, Call, Part};
-use crate::{access, export, lying, process, results, scrape, settlement};
+use crate::{access, export, lying, process, results, scrape, settlement, tracer};
 
 /// How long hosts wait for one another to be ready.
 pub const SETUP_LIMIT: Duration = Duration::from_secs(600);
@@ -151,7 +151,8 @@ fn check_file_limit(plan: &Plan, index: usize, proxy: &Proxy) -> Result<()> {
     let clients =
         if loaders.contains(&index) { plan.population().clients as usize / loaders.len() } else { 0 };
     // A client may fail over. A pair of validators has two connections, and the proxy two ends of each.
-    let needed = 2 * clients + 4 * proxy.pairs() + 3 * plan.layout.places.len() + 100;
+    let needed =
+        2 * clients + 4 * proxy.pairs() + (3 + plan.layout.sites().len()) * plan.layout.places.len() + 100;
     let limit = process::raise_file_limit()?;
     ensure!(
         needed as u64 <= limit,
@@ -213,13 +214,19 @@ impl Host<'_> {
         let settling = OptionFuture::from(
             settling.map(|((_, governance), rate)| settlement::offer(plan, governance, clock, rate)),
         );
-        let (_, two_phase, flooded, marks, window, samples) = tokio::join!(
+        let (_, two_phase, flooded, marks, window, samples, trace) = tokio::join!(
             offering,
             settling,
             flooding,
             director.run(missed),
             meter.measure(clock, plan.workload.length_us),
             scrape::watch(plan, &self.fleet, clock),
+            OptionFuture::from(plan.scenario.trace.then(|| tracer::watch(
+                plan,
+                &self.fleet,
+                self.index,
+                clock
+            ))),
         );
         progress.into_iter().chain(following).for_each(|task| task.abort());
         let two_phase = two_phase.transpose().unwrap_or_else(|error| {
@@ -248,6 +255,7 @@ impl Host<'_> {
             joins: meter.joins(),
             exports,
             failures: director.failures.lock().iter().cloned().chain(window.failed_indexes()).collect(),
+            trace: trace.map(|trace| tracer::with_stamps(trace, &self.fleet, zero)),
         };
         self.unfinished.enter("gathering the records");
         match coordinator {
@@ -299,9 +307,10 @@ impl Host<'_> {
             eprintln!("its validators are ready, {:.1?} after they were started", started.elapsed());
             return Ok((genesis, network, None));
         }
-        let (shared, threads) = (network.clone(), self.clients.clone());
-        let load =
-            Arc::new(self.wires.spawn_blocking(move || Load::prepare(plan, index, shared, threads)).await?);
+        let (shared, threads, routes) = (network.clone(), self.clients.clone(), self.proxy.client_routes());
+        let load = Arc::new(
+            self.wires.spawn_blocking(move || Load::prepare(plan, index, shared, routes, threads)).await?,
+        );
         self.await_ready((0..self.plan.population().validators).collect()).await?;
         load.connect().await.context("a client cannot connect")?;
         Ok((genesis, network, Some(load)))
@@ -379,11 +388,13 @@ impl Host<'_> {
         format!("{} are not; {}", unready.len(), unready[..unready.len().min(DESCRIBED)].join("; "))
     }
 
-    /// Waits until every host is ready, and returns the time at which the clock starts.
+    /// Waits until every host is ready, and returns the time, by this host's clock, at which the run's starts.
     async fn meet(&self, coordinator: Option<&Coordinator>) -> Result<Time> {
-        timeout(SETUP_LIMIT, self.line.tell(&Note::Ready))
-            .await
-            .context("the host that gathers is not there")??;
+        let ready = async {
+            let ahead_us = if coordinator.is_some() { 0 } else { self.line.clock_ahead_us().await? };
+            self.line.tell(&Note::Ready).await.map(|_| ahead_us)
+        };
+        let ahead_us = timeout(SETUP_LIMIT, ready).await.context("the host that gathers is not there")??;
         if let Some(coordinator) = coordinator {
             let hosts = self.plan.layout.hosts.len();
             if timeout(SETUP_LIMIT, coordinator.until(|board| board.ready.len() == hosts)).await.is_err() {
@@ -397,7 +408,9 @@ impl Host<'_> {
             eprintln!("all are ready; the clock starts at Unix time {:.3}", zero.0 as f64 / 1e6);
             coordinator.post(Fact::Zero, zero.0);
         }
-        Ok(Time(timeout(SETUP_LIMIT, self.line.ask(Fact::Zero)).await.context("the run never started")??))
+        let zero =
+            timeout(SETUP_LIMIT, self.line.ask(Fact::Zero)).await.context("the run never started")??;
+        Ok(Time(zero.saturating_add_signed(ahead_us)))
     }
 
     fn hosts_not_in(&self, present: &BTreeSet<usize>) -> Vec<String> {

@@ -167,6 +167,11 @@ impl Layout {
         self.validators().filter(|&validator| self.place(validator).host == host).collect()
     }
 
+    /// Every site that can have a validator or a client.
+    pub fn sites(&self) -> Range<u32> {
+        0..self.hosts.iter().filter_map(|host| Some(host.site? + 1)).fold(self.sites, u32::max)
+    }
+
     pub fn site_of_client(&self, client: ClientId) -> u32 {
         self.hosts[host_of_client(&self.loaders, client)].site.unwrap_or(client.0 % self.sites)
     }
@@ -176,9 +181,13 @@ impl Layout {
         format!("{}:{}", self.hosts[place.host].name, place.peer_port)
     }
 
-    pub fn endpoint(&self, validator: u32) -> String {
+    pub fn api_address(&self, validator: u32) -> String {
         let place = self.place(validator);
-        format!("{}://{}:{}", self.scheme, self.hosts[place.host].name, place.api_port)
+        format!("{}:{}", self.hosts[place.host].name, place.api_port)
+    }
+
+    pub fn endpoint(&self, validator: u32) -> String {
+        format!("{}://{}", self.scheme, self.api_address(validator))
     }
 }
 

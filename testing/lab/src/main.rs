@@ -1,4 +1,4 @@
-//! `epochal-lab`: real validators, open-loop load, faults, and a verdict. `docs/lab.md` is the guide.
+//! `epochal-lab`: real validators, open-loop load, faults, and a verdict. `docs/internals/lab.md` is the guide.
 //!
 //! A run on one machine is a split run with one host. [`host`] takes a host through a run from start to
 //! finish, and is the place to start reading; [`results`] judges what the hosts recorded.
@@ -33,12 +33,15 @@ mod scrape;
 mod settlement;
 mod slow_syncs;
 mod spool;
+mod trace;
+mod tracer;
 mod unfinished;
 mod workload;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
@@ -51,6 +54,9 @@ use crate::plan::Plan;
 use crate::records::Gathered;
 use crate::unfinished::Unfinished;
 use crate::workload::Workload;
+
+/// Clients would refuse a genesis that is much older.
+const STALEST_START: Duration = Duration::from_secs(24 * 60 * 60);
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -179,6 +185,10 @@ impl Command {
                 ensure!(index < layout.hosts.len(), "--index must be below {}", layout.hosts.len());
                 // Validators must be ready before the start, and no block can be older than genesis.
                 let start = Time(u64::from(start_at) * 1_000_000);
+                ensure!(
+                    resume || clock::wall_time() < start + STALEST_START,
+                    "--start-at is over a day ago. The network is founded at that time too, so give about the present"
+                );
                 let founded = Time(start.0.saturating_sub(host::SETUP_LIMIT.as_micros() as u64));
                 let plan = Plan::new(scenario, workload, layout, founded, start)?;
                 let unfinished = Unfinished::new(&machine.out, plan.conditions());

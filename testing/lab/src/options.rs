@@ -70,10 +70,15 @@ pub struct Scenario {
     // It is off so that earlier workloads measure what they did. Turn it on for any figure that is quoted (journal 2580).
     #[arg(long)]
     pub deployed: bool,
+    /// Has the nodes log the stages of each block and of a sample of the transfers, and writes time.md from that
+    // It shows where the time goes (journal 3000). It is off because the logs and the records grow with the committee, by
+    // about 20 KB a second for each validator. Turn it on before you choose what to speed up.
+    #[arg(long)]
+    pub trace: bool,
     /// Makes the keys and the built-in load [default: a new one]
     #[arg(long)]
     pub seed: Option<u64>,
-    /// Delays traffic between validators of different sites
+    /// Delays traffic between sites, be it of validators or of the SDK's clients
     #[arg(long, default_value_t = 0)]
     pub round_trip_ms: u32,
     /// Sites, over which validators and clients are dealt in turn

@@ -342,7 +342,7 @@ impl Plan {
             ..GenesisListing::default()
         };
         let founders = if self.has_directory() { self.population().validators } else { 0 };
-        GenesisDirectory { overseer: None, members: (0..founders).map(listing).collect() }
+        GenesisDirectory { members: (0..founders).map(listing).collect(), ..Default::default() }
     }
 
     pub fn genesis(&self) -> Genesis {

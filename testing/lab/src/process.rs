@@ -61,10 +61,23 @@ pub fn memory_mib() -> Option<usize> {
 
 /// User and system time of all the process's threads.
 pub fn cpu_time(pid: u32) -> Option<Duration> {
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let fields = stat.rsplit_once(')')?.1.split_whitespace();
-    let ticks: u64 = fields.skip(11).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
-    Some(Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second()))
+    let (_, user, kernel) = name_and_times(&std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?)?;
+    Some(user + kernel)
+}
+
+/// Reads the `stat` of a process or a thread: its name, and its time in its own code and in the kernel.
+pub fn name_and_times(stat: &str) -> Option<(String, Duration, Duration)> {
+    let (name, fields) = stat.split_once('(')?.1.rsplit_once(')')?;
+    let time = |nth| {
+        let ticks: u64 = fields.split_whitespace().nth(nth)?.parse().ok()?;
+        Some(Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second()))
+    };
+    Some((name.into(), time(11)?, time(12)?))
+}
+
+pub fn threads(pid: u32) -> impl Iterator<Item = u32> {
+    let entries = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
 pub fn anonymous_kib(pid: u32) -> Option<u64> {

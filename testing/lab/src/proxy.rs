@@ -1,8 +1,8 @@
-//! Delays and cuts the links between validators, without root.
+//! Delays and cuts the links between validators, and delays those of clients to other sites, without root.
 //!
 //! A validator dials from a loopback address of its own, and dials each peer at a loopback address that
 //! stands for that peer, so the proxy knows both ends of a connection without reading it. Only links
-//! that the run delays or may cut come this way.
+//! that the run delays or may cut come this way. A client dials an address that stands for its own site and the validator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -28,6 +28,9 @@ const CHUNK_BYTES: usize = 128 << 10;
 
 const DIALLERS: u8 = 1;
 const STAND_INS: u8 = 2;
+const CLIENTS_STAND_INS: u8 = 3;
+/// All the clients of a validator that fails may dial another at once.
+const BACKLOG: u32 = 4096;
 
 pub struct Proxy {
     layout: Arc<Layout>,
@@ -84,6 +87,24 @@ impl Proxy {
         (loopback(STAND_INS, validator), self.layout.hosts[self.host].proxy_port).into()
     }
 
+    /// The validators that this host's clients at a site dial through the proxy, and where.
+    fn far_from(&self, site: u32) -> impl Iterator<Item = (u32, SocketAddr)> {
+        let (host, places) = (&self.layout.hosts[self.host], &self.layout.places);
+        let has_clients = self.layout.loaders.contains(&self.host) && host.site.is_none_or(|own| own == site);
+        let is_far = move |&to: &u32| {
+            let theirs = self.layout.place(to).site;
+            has_clients && theirs != site && !self.round_trips.one_way(site, theirs).is_zero()
+        };
+        let address = move |to| loopback(CLIENTS_STAND_INS, site * places.len() as u32 + to);
+        self.layout.validators().filter(is_far).map(move |to| (to, (address(to), host.proxy_port).into()))
+    }
+
+    /// For each site, the endpoints that its clients reach through the proxy.
+    pub fn client_routes(&self) -> Vec<BTreeMap<String, SocketAddr>> {
+        let routes = |site| self.far_from(site).map(|(to, at)| (self.layout.endpoint(to), at)).collect();
+        self.layout.sites().map(routes).collect()
+    }
+
     pub fn isolate(&self, validators: &[u32]) {
         self.sides.send_modify(|sides| {
             let side = sides.iter().max().map_or(0, |highest| highest + 1);
@@ -99,28 +120,29 @@ impl Proxy {
     pub fn serve(self: &Arc<Self>, runtime: &Handle) -> Result<()> {
         let _inside = runtime.enter();
         for to in self.layout.validators() {
-            let address = self.stand_in(to);
-            let listener = std::net::TcpListener::bind(address)
-                .and_then(|listener| {
-                    listener.set_nonblocking(true).and_then(|()| TcpListener::from_std(listener))
-                })
-                .with_context(|| format!("the proxy cannot listen on {address}"))?;
-            tokio::spawn(self.clone().accept(listener, to));
+            tokio::spawn(self.clone().accept(listen(self.stand_in(to))?, None, to));
+        }
+        for site in self.layout.sites() {
+            for (to, address) in self.far_from(site) {
+                tokio::spawn(self.clone().accept(listen(address)?, Some(site), to));
+            }
         }
         Ok(())
     }
 
-    async fn accept(self: Arc<Self>, listener: TcpListener, to: u32) {
+    /// Takes the connections to a validator, either of the clients at a site or of its peers.
+    async fn accept(self: Arc<Self>, listener: TcpListener, site: Option<u32>, to: u32) {
         loop {
-            match listener.accept().await {
-                Ok((stream, SocketAddr::V4(source))) => {
+            match (listener.accept().await, site) {
+                (Ok((stream, _)), Some(site)) => _ = tokio::spawn(self.clone().link_client(stream, site, to)),
+                (Ok((stream, SocketAddr::V4(source))), None) => {
                     let from = source.ip().to_bits().wrapping_sub(loopback(DIALLERS, 0).to_bits());
                     if self.layout.validators().contains(&from) {
                         tokio::spawn(self.clone().link(stream, from, to));
                     }
                 }
-                Ok(_) => {}
-                Err(error) => {
+                (Ok(_), None) => {}
+                (Err(error), _) => {
                     eprintln!("the proxy cannot accept a connection: {error}");
                     sleep(Duration::from_secs(1)).await;
                 }
@@ -138,16 +160,35 @@ impl Proxy {
         };
         tokio::select! {
             biased;
-            () = self.connected(from, to) => {}
+            () = self.connected(Some((from, to))) => {}
             result = hung_up => return result,
         }
         let peer = TcpStream::connect(self.layout.peer_address(to)).await?;
+        self.join(dialler, peer, self.delay(from, to), Some((from, to))).await
+    }
+
+    /// No cut affects a client. It waits a round trip for its connection, as it would for TCP's handshake.
+    async fn link_client(self: Arc<Self>, client: TcpStream, site: u32, to: u32) -> io::Result<()> {
+        let delay = self.round_trips.one_way(site, self.layout.place(to).site);
+        sleep(2 * delay).await;
+        let node = TcpStream::connect(self.layout.api_address(to)).await?;
+        self.join(client, node, delay, None).await
+    }
+
+    /// Carries bytes both ways. `ends` are the validators, if a cut between them applies.
+    async fn join(
+        &self,
+        dialler: TcpStream,
+        peer: TcpStream,
+        delay: Duration,
+        ends: Option<(u32, u32)>,
+    ) -> io::Result<()> {
         dialler.set_nodelay(true)?;
         peer.set_nodelay(true)?;
         let ((from_dialler, to_dialler), (from_peer, to_peer)) = (dialler.into_split(), peer.into_split());
         tokio::try_join!(
-            self.carry(from_dialler, to_peer, from, to),
-            self.carry(from_peer, to_dialler, to, from)
+            self.carry(from_dialler, to_peer, delay, ends),
+            self.carry(from_peer, to_dialler, delay, ends)
         )?;
         Ok(())
     }
@@ -157,10 +198,9 @@ impl Proxy {
         &self,
         source: OwnedReadHalf,
         mut sink: OwnedWriteHalf,
-        from: u32,
-        to: u32,
+        delay: Duration,
+        ends: Option<(u32, u32)>,
     ) -> io::Result<()> {
-        let delay = self.delay(from, to);
         let (wire, mut arrivals) = mpsc::channel(CHUNKS_IN_FLIGHT);
         let send = async move {
             while let Ok(room) = wire.reserve().await {
@@ -174,21 +214,32 @@ impl Proxy {
                 if due > Instant::now() {
                     sleep_until(due).await;
                 }
-                self.connected(from, to).await;
+                self.connected(ends).await;
                 sink.write_all(&chunk).await?;
             }
-            self.connected(from, to).await;
+            self.connected(ends).await;
             sink.shutdown().await
         };
         tokio::try_join!(send, deliver).map(|_| ())
     }
 
-    async fn connected(&self, a: u32, b: u32) {
+    async fn connected(&self, ends: Option<(u32, u32)>) {
+        let Some((a, b)) = ends else { return };
         let together = |sides: &Vec<u32>| sides[a as usize] == sides[b as usize];
         if !together(&self.sides.borrow()) {
             let _ = self.sides.subscribe().wait_for(together).await;
         }
     }
+}
+
+fn listen(address: SocketAddr) -> Result<TcpListener> {
+    let bind = || {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    bind().with_context(|| format!("the proxy cannot listen on {address}"))
 }
 
 /// Takes a buffer only once there is something to read, since most links are idle. Nothing at the end.
@@ -210,7 +261,6 @@ fn loopback(block: u8, validator: u32) -> Ipv4Addr {
 #[cfg(test)]
 mod tests {
     use tokio::io::AsyncReadExt;
-    use tokio::net::TcpSocket;
     use tokio::time::timeout;
 
     use super::*;
@@ -240,5 +290,24 @@ mod tests {
         assert!(timeout(3 * round_trip, far.read_u8()).await.is_err());
         proxy.heal();
         assert_eq!(far.read_u8().await.unwrap(), 2);
+    }
+
+    #[tokio::test]
+    async fn a_client_is_delayed_only_on_its_way_to_another_site_and_is_never_cut_off() {
+        let layout = Arc::new(Layout::local(2, 2, None).unwrap());
+        let proxy = Arc::new(Proxy::new(layout.clone(), 0, RoundTrips::Even(60), &[]));
+        proxy.serve(&Handle::current()).unwrap();
+        proxy.isolate(&[1]);
+        let routes = proxy.client_routes().swap_remove(0);
+        assert!(routes.keys().eq([&layout.endpoint(1)]));
+
+        let (listener, began) = (TcpListener::bind(layout.api_address(1)).await.unwrap(), Instant::now());
+        let mut client = TcpStream::connect(routes[&layout.endpoint(1)]).await.unwrap();
+        client.write_u8(1).await.unwrap();
+        let (mut node, _) = listener.accept().await.unwrap();
+        let echo = node.read_u8().await.unwrap();
+        node.write_u8(echo).await.unwrap();
+        assert_eq!(client.read_u8().await.unwrap(), 1);
+        assert!(began.elapsed() >= Duration::from_millis(120));
     }
 }

@@ -12,6 +12,7 @@ use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Position, PublicKey, Seq
 use serde::Serialize;
 
 use crate::spool::{Contents, Run, Spool};
+use crate::trace::HostTrace;
 use crate::workload::{Part, Population};
 
 pub const RECORDS: &str = "records.bin";
@@ -84,6 +85,7 @@ pub struct HostRecord {
     pub joins: Vec<Join>,
     pub exports: Vec<Export>,
     pub failures: Vec<String>,
+    pub trace: Option<HostTrace>,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]

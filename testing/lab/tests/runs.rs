@@ -520,3 +520,30 @@ fn send_in_bulk_through_faults(sender: &str) {
         "{summary}"
     );
 }
+
+#[test]
+fn a_traced_run_follows_its_sample_of_transfers_through_every_stage() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags =
+        "--validators 4 --rate 2000 --accounts 1000 --warm-up 1 --seconds 3 --round-trip-ms 40 --trace";
+    summary_of(lab(folder.path(), &format!("run --out out --seed 1 {flags}")).output().unwrap());
+    let tables = fs::read_to_string(folder.path().join("out/time.md")).unwrap();
+    let first_cell = |name: &str| {
+        let row = tables.lines().find_map(|line| line.strip_prefix(&format!("| {name} | "))).unwrap();
+        row.split(' ').next().unwrap().parse::<f64>().unwrap()
+    };
+    // A certificate takes a hop between sites, however fast the machine is.
+    assert!(first_cell("Until the block is certified") >= 20.0, "{tables}");
+    assert!(first_cell("In all") > first_cell("Until the block is certified"), "{tables}");
+    assert!(first_cell("Has committed it") > first_cell("Has the header"), "{tables}");
+    assert!(first_cell("all") > 0.0, "{tables}");
+}
+
+#[test]
+fn a_split_run_that_would_be_founded_long_ago_is_refused_at_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = format!("host --hosts 127.0.0.1 --index 0 --start-at 1700000000 --out out {SMALL}");
+    let output = lab(folder.path(), &flags).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--start-at is over a day ago"));
+}

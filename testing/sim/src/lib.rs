@@ -1,5 +1,5 @@
 //! A deterministic simulator: many real replicas over the real store, in one thread, from one seed.
-//! `docs/simulator.md` is the guide.
+//! `docs/internals/simulator.md` is the guide.
 //!
 //! | Modules | What they are |
 //! |---|---|

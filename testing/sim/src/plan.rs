@@ -140,6 +140,7 @@ impl Plan {
                 window: rng.one_of([None, Some(1), Some(2), Some(4), Some(16)]),
                 direct_bytes: rng.one_of([0, 1500, 1 << 20]),
                 relay_bytes: 1000,
+                leader_bytes: Rng::new(seed, "leader bytes").one_of([0, 1 << 20]),
                 confirm: Rng::new(seed, "confirm").one_of([
                     Confirm::Ending,
                     Confirm::Gainful,

@@ -23,6 +23,7 @@ SUITES = {
     "sdk": ("client", "sdk"),
     "command": ("cli", "processes"),
     **{f"{crate}-units": (crate, "lib") for crate in ("protocol", "ledger", "disaster", "replica", "node", "client")},
+    "serving-units": ("serving", "lib"),
 }
 TOY_BUILD = ["--profile", "simulation", "--features", "epochal-protocol/toy-signatures"]
 
@@ -30,7 +31,7 @@ TOY_BUILD = ["--profile", "simulation", "--features", "epochal-protocol/toy-sign
 def sources():
     """Every file that the build needs, by its path in the workspace."""
     paths = [ROOT / "Cargo.toml", ROOT / "Cargo.lock", *ROOT.glob("proto/**/*"), *ROOT.glob("crates/**/*")]
-    for pattern in ("testing/**/*", "bench/micro/**/*", "bench/*.csv", "deploy/config.toml", "docs/*.md"):
+    for pattern in ("testing/**/*", "bench/micro/**/*", "bench/*.csv", "deploy/config.toml", "docs/**/*.md"):
         paths += ROOT.glob(pattern)
     files = {str(path.relative_to(ROOT)): path.read_bytes() for path in paths if path.is_file()}
     lints = b"[workspace.lints.rust]\n"

@@ -7,7 +7,7 @@ use epochal_binding::messages::{Call, In, Out, Settings};
 use epochal_binding::{Core, Failure, Kind};
 use epochal_client::trust_file;
 use epochal_protocol::codec::encode;
-use epochal_protocol::{AccountId, CertifiedCheckpoint, LightClient};
+use epochal_protocol::{AccountId, CertifiedCheckpoint, LightClient, Receipt};
 
 use crate::blob;
 
@@ -71,6 +71,22 @@ fn a_malformed_request_fails_alone_and_a_cancelled_call_is_not_answered() {
         assert_eq!((id, failure.kind.clone()), expected);
     }
     assert_eq!(scene.core.send(&[9]).unwrap_err().kind, Kind::Malformed);
+}
+
+#[test]
+fn submissions_that_are_sent_together_keep_their_own_timeouts_and_are_cancelled_alone() {
+    let scene = Scene::new();
+    let receipt = blob::<Receipt>("receipt in epoch 1");
+    let request = receipt.entry.request().unwrap().0.bytes().to_vec();
+    let submit =
+        |id, timeout_ms| In::Call { id, timeout_ms, call: Call::Submit { request: request.clone() } };
+    scene.send([submit(1, 1_500), submit(2, 300), submit(3, 300), submit(4, 300), In::Cancel { id: 2 }]);
+    scene.send([In::Cancel { id: 4 }]);
+    for expected in [3, 1] {
+        let out = scene.take();
+        let (id, failure) = only_failure(&out);
+        assert_eq!((id, failure.kind.clone()), (Some(expected), Kind::Unknown));
+    }
 }
 
 #[test]

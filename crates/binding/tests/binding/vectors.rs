@@ -110,7 +110,12 @@ fn functions(receipt: &Receipt, certified: &CertifiedCheckpoint) -> Vec<Function
             operation: bytes(),
             reason: Some("AC04".into()),
             text: bytes(),
-            directory: Directory { overseer: None, members: vec![], removed: vec![] },
+            directory: Directory {
+                overseer: None,
+                members: vec![],
+                removed: vec![],
+                scheme: Default::default(),
+            },
             banks: [MemberId(0), MemberId(1)],
         },
         Function::EncryptionKey { seed },
@@ -118,6 +123,7 @@ fn functions(receipt: &Receipt, certified: &CertifiedCheckpoint) -> Vec<Function
         Function::Proofs { page: bytes() },
         Function::VerifyEntries { proved: blob::<LogPage>("page in epoch 1").proved, head },
         Function::CheckEndpoint("http://a:1".into()),
+        Function::DayOf { days: epochal_protocol::BusinessDays::in_utc(6), time: Time(9) },
     ]
 }
 

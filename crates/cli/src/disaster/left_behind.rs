@@ -40,7 +40,7 @@ impl LeftBehind {
             .members()
             .into_iter()
             .map(|it| json!({ "old_member": it.id, "listing": snapshot.listing(it.id) }));
-        let directory = json!({ "overseer": ledger.overseer(), "members": Vec::from_iter(listings) });
+        let directory = json!({ "overseer": ledger.overseer(), "scheme": ledger.scheme(), "members": Vec::from_iter(listings) });
         table("old-directory.json", "", vec![format!("{directory:#}")])?;
         Ok(Self {
             queued: table("queued.csv", QUEUED, queued(ledger)?)?,
@@ -57,9 +57,9 @@ impl LeftBehind {
                 "approvals   {} accounts needed a second key, and open with their debits frozen",
                 self.approval_rules
             ),
-            format!("allowances  {}, which end", self.allowances),
+            format!("allowances  {}, which end; an account that was capped opens with its debits frozen", self.allowances),
             format!("no key      {} clients of frozen members", self.frozen_clients),
-            "directory   not carried over; list BICs, keys, endpoints, credentials and the overseer again"
+            "directory   not carried over; list BICs, participants, keys, endpoints, credentials and the overseer again"
                 .into(),
         ]
     }

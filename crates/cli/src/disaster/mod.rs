@@ -16,7 +16,7 @@ use epochal_disaster::{
 };
 use epochal_keys::Location;
 use epochal_node::{Home, StoppedNode};
-use epochal_protocol::{Checkpoint, Hash, Position};
+use epochal_protocol::{Checkpoint, ENDORSED_FROM_VERSION, Hash, Position};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -199,6 +199,9 @@ fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Re
     if report.erased.is_empty() {
         output.remark("This node is no witness, since it cannot show all that its validator has signed.");
         output.remark("If its cosigner is new, it keeps its seat only once its operator has run `epochal disaster vouch` on this report.");
+    }
+    if report.checkpoint.checkpoint.next_version < ENDORSED_FROM_VERSION {
+        output.remark("If the network has moved to protocol version 4 since this node's last checkpoint, its operator must run `epochal disaster vouch` on this report.");
     }
     let (node, epoch, position) =
         (report.node_key, report.checkpoint.checkpoint.epoch().next(), report.position);

@@ -16,7 +16,7 @@ use crate::output::Output;
 use crate::{files, keygen};
 
 /// The options that an export decides.
-const EXPORTED: [&str; 17] = [
+const EXPORTED: [&str; 16] = [
     "clients",
     "accounts",
     "accounts_csv",
@@ -33,7 +33,6 @@ const EXPORTED: [&str; 17] = [
     "quota_accounts",
     "quota_windows",
     "quota_holds",
-    "cutoff",
 ];
 
 #[derive(clap::Args)]
@@ -104,9 +103,8 @@ pub struct AssembleArgs {
     /// gets two decimals and no issuer
     #[arg(long = "currency", value_name = "CURRENCY:DECIMALS[:CLIENT]", value_parser = parse_currency)]
     currencies: Vec<GenesisCurrency>,
-    /// How long after midnight UTC each business day ends, such as 17h
-    #[arg(long, default_value = "0s", value_parser = parse_duration)]
-    cutoff: Duration,
+    #[command(flatten)]
+    days: crate::zones::DayArgs,
     #[arg(long, default_value = "genesis.json", value_name = "FILE")]
     out: PathBuf,
 }
@@ -151,7 +149,8 @@ impl AssembleArgs {
             version: epochal_protocol::VERSION,
             directory: epochal_ledger::GenesisDirectory {
                 overseer: self.overseer.read(),
-                members: Vec::new(),
+                cutoff: self.days.in_zone(),
+                ..Default::default()
             },
             rules: Rules {
                 epoch_seconds: self.epoch_length.as_secs(),
@@ -168,7 +167,7 @@ impl AssembleArgs {
                     windows: self.quota_windows,
                     holds: self.quota_holds,
                 },
-                cutoff_seconds: self.cutoff.as_secs(),
+                cutoff_seconds: self.days.in_utc(),
                 ..Rules::default()
             },
             governor_threshold: self.threshold.unwrap_or(self.governors.len() as u32 / 2 + 1),
@@ -183,6 +182,7 @@ impl AssembleArgs {
         };
         genesis.directory.members = listings;
         if let Some(export) = &self.export {
+            ensure!(self.days.in_utc() == 0, "the export has a cut-off; to give another, add --time-zone");
             export.opening()?.fill(&mut genesis)?;
         }
         genesis.validate()?;

@@ -77,30 +77,37 @@ pub struct FounderArgs {
 
 impl FounderArgs {
     pub fn run(self, output: Output) -> Result<()> {
-        let Self { name, address, stake, operator_key, .. } = self;
-        ensure!(is_name(&name), "a name is 1 to 64 printable bytes");
-        ensure!(is_address(&address), "`{address}` is not an address; write host:port");
-        let (home, node_key) = (Home::at(&self.home), keygen::generate());
-        let voting = self.config.create_with(&home, &node_key, Some(host_of(&address)), || {
-            let voting = home.reach_cosigner()?.make_founding_key()?;
-            write_founding_key(&self.home.join(FOUNDING_KEY), &voting.0)?;
-            Ok(voting)
-        })?;
-        let founder = founder(name, address, stake, operator_key.key, node_key.public(), &voting);
-        let (endpoint, token_digest) = (Endpoint::of(&home)?, contact::own_token_digest(&home)?);
-        let credential = contact::own_credential(&home)?;
-        let cosigner = home.pairing()?.map(|pairing| pairing.cosigner_key);
-        let file = FounderFile {
-            founder,
-            client_key: self.client_key,
-            endpoint,
-            token_digest,
-            credential,
-            cosigner,
-        };
-        files::Json::FOUNDER.write(&self.home.join(OWN_FILE), &file)?;
+        let file = self.create()?;
         files::Json::FOUNDER.write(&self.out, &file)?;
         output.show(file, format!("Hand over {}. It holds no secrets.", self.out.display()))
+    }
+
+    /// Makes the home, which is finished only once it has its copy of the public file.
+    pub fn create(&self) -> Result<FounderFile> {
+        let Self { name, address, stake, operator_key, client_key, .. } = self;
+        ensure!(is_name(name), "a name is 1 to 64 printable bytes");
+        ensure!(is_address(address), "`{address}` is not an address; write host:port");
+        let (home, node_key) = (Home::at(&self.home), keygen::generate());
+        self.config.create_with(&home, &node_key, Some(host_of(address)), || {
+            let voting = home.reach_cosigner()?.make_founding_key()?;
+            write_founding_key(&self.home.join(FOUNDING_KEY), &voting.0)?;
+            let file = FounderFile {
+                founder: founder(
+                    name.clone(),
+                    address.clone(),
+                    *stake,
+                    operator_key.key,
+                    node_key.public(),
+                    &voting,
+                ),
+                client_key: *client_key,
+                endpoint: Endpoint::of(&home)?,
+                token_digest: contact::own_token_digest(&home)?,
+                credential: contact::own_credential(&home)?,
+                cosigner: home.pairing()?.map(|pairing| pairing.cosigner_key),
+            };
+            files::Json::FOUNDER.write(&self.home.join(OWN_FILE), &file).map(|()| file)
+        })
     }
 }
 

@@ -5,9 +5,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Imported, MemoryPages, Rules};
+use epochal_ledger::{
+    AccountRun, Founder, Genesis, GenesisClient, GenesisCurrency, GenesisDirectory, Imported, MemoryPages,
+    Rules,
+};
 use epochal_node::Import;
-use epochal_protocol::{Checkpoint, ClientId, Currency, Quota};
+use epochal_protocol::{Checkpoint, ClientId, Currency, LargestAmount, Quota};
 use serde_json::json;
 
 use super::export_folder::ExportFolder;
@@ -111,6 +114,10 @@ impl Summary {
         let Genesis { name, rules, governors, governor_threshold, founders, clients, currencies, .. } =
             &self.genesis;
         let (network, digest) = (self.checkpoint.network, self.checkpoint.digest());
+        let money = |minor_units: u128, currency| {
+            let decimals = GenesisCurrency::decimals_of(currency, currencies);
+            format!("{} {currency}", Currency::major_units(minor_units.cast_signed(), decimals))
+        };
         let mut lines = vec![format!("name       {name}")];
         for (member, Founder { name, address, stake, ceiling, operator_key, .. }) in
             founders.iter().enumerate()
@@ -121,6 +128,8 @@ impl Summary {
             ));
             lines.push(format!("           operator key {operator_key}"));
             for listing in self.genesis.directory.members.iter().filter(|it| it.member.0 as usize == member) {
+                lines.extend(listing.bic.iter().map(|bic| format!("           BIC {bic}")));
+                lines.extend(listing.encryption_key.map(|key| format!("           encryption key {key}")));
                 lines.extend(
                     listing.endpoints.iter().map(|it| format!("           serves clients at {}", it.url)),
                 );
@@ -144,7 +153,8 @@ impl Summary {
                 holdings.next_if(|((owner, _), _)| *owner == id)
             {
                 lines.push(format!(
-                    "           owns {total} minor units of {currency}, in {accounts} account(s)"
+                    "           owns {total} minor units of {currency}, in {accounts} account(s), which is {}",
+                    money(*total, *currency)
                 ));
             }
         }
@@ -156,6 +166,21 @@ impl Summary {
             ));
         }
         lines.extend(describe(rules));
+        lines.extend(
+            self.genesis
+                .directory
+                .cutoff
+                .iter()
+                .map(|it| format!("           but each business day ends at {it}")),
+        );
+        let GenesisDirectory { time_limit, largest_amounts, .. } = &self.genesis.directory;
+        lines.extend(
+            time_limit.map(|seconds| format!("           a hold between banks lasts at most {seconds} s")),
+        );
+        lines.extend(largest_amounts.iter().map(|&LargestAmount { currency, amount, holds_only }| {
+            let kind = if holds_only { "hold" } else { "payment" };
+            format!("           a {kind} between banks is for at most {}", money(amount.into(), currency))
+        }));
         lines.extend([
             format!("founded    {}", output::date(self.genesis.time)),
             format!("network    {network}"),

@@ -8,7 +8,7 @@ use epochal_node::{Home, read_founding_key};
 use epochal_protocol::{ClientId, Hash, MemberId};
 
 use super::founder::{FounderFile, OWN_FILE};
-use super::genesis_files::GenesisFiles;
+use super::genesis_files::{GenesisFiles, Summary};
 use super::kept_files::{self, KeepArgs};
 use crate::contact::{self, Endpoint};
 use crate::home::{FOUNDING_KEY, NodeArgs, OWN_TOKEN};
@@ -37,6 +37,19 @@ pub struct InstallArgs {
 
 impl InstallArgs {
     pub fn run(self, output: Output) -> Result<()> {
+        self.install(output)?.show(output)?;
+        if self.start {
+            return self.node.run();
+        }
+        output.remark(format_args!(
+            "Start the validator with `epochal node --home {}`.",
+            self.node.home.display()
+        ));
+        Ok(())
+    }
+
+    /// Prepares the home. It can be run again.
+    pub fn install(&self, output: Output) -> Result<Summary> {
         let summary = self.files.summarise(output)?;
         let (genesis, digest) = (&summary.genesis, summary.checkpoint.digest());
         ensure!(digest == self.digest, "these files have the digest {digest}, which is not the agreed one");
@@ -73,15 +86,7 @@ impl InstallArgs {
             }
             connect(&home, genesis, founders, digest, output)?;
         }
-        summary.show(output)?;
-        if self.start {
-            return self.node.run();
-        }
-        output.remark(format_args!(
-            "Start the validator with `epochal node --home {}`.",
-            home.path().display()
-        ));
-        Ok(())
+        Ok(summary)
     }
 }
 

@@ -12,10 +12,9 @@ use anyhow::Result;
 
 use self::assemble::AssembleArgs;
 pub use self::export_folder::ExportFolder;
-use self::founder::FounderArgs;
-pub use self::founder::founder;
+pub use self::founder::{FounderArgs, FounderFile, founder};
 pub use self::genesis_files::GenesisFiles;
-use self::install::InstallArgs;
+pub use self::install::InstallArgs;
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]

@@ -11,13 +11,19 @@ use epochal_ledger::{
     AccountRun, Genesis, GenesisClient, GenesisCurrency, GenesisDirectory, GenesisListing, Rules,
 };
 use epochal_node::{Config, CosignerHome, Home, Statements, write_key};
-use epochal_protocol::{ApiEndpoint, ClientId, MemberId, NetworkId, PublicKey, Quota, Stake};
+use epochal_protocol::{ApiEndpoint, ClientId, MemberId, NetworkId, Overseer, PublicKey, Quota, Stake};
 
 use crate::profile;
 use crate::{files, founding, keygen};
 
 pub const ACCOUNTS: u64 = 10;
 const BALANCE: u64 = 1_000_000;
+/// Those of the banks that `--banks` gives, whose settlement accounts follow client 0's first.
+pub const BICS: [&str; 9] = [
+    "BANKFRPP", "BANKDEFF", "BANKITMM", "BANKESMM", "BANKNL2A", "BANKBEBB", "BANKATWW", "BANKIE2D",
+    "BANKFIHH",
+];
+const BANK_BALANCE: u64 = 100_000_000;
 const CURRENCIES: [&str; 2] = ["EUR", "USD"];
 const STAKE: Stake = Stake(1_000);
 /// A localnet should resume however long it was left.
@@ -29,6 +35,25 @@ impl Folder {
     /// Written last, so a folder that has one is complete.
     pub fn profile(&self) -> PathBuf {
         self.0.join(profile::FILE_NAME)
+    }
+
+    /// The profile that signs as a bank's client.
+    pub fn profile_of(&self, bank: usize) -> PathBuf {
+        if bank == 0 { self.profile() } else { self.0.join(format!("bank-{bank}.toml")) }
+    }
+
+    /// Makes a token in a file, unless there is one, and returns it.
+    pub fn token(path: &Path) -> Result<String> {
+        if !path.exists() {
+            files::write_secret(path, hex::encode(keygen::generate().seed()).as_bytes())?;
+        }
+        Ok(fs::read_to_string(path)?.trim().into())
+    }
+
+    /// The first free address that is at least so far above the first validator's.
+    pub fn free_address(&self, offset: u16) -> Result<SocketAddr> {
+        let first = self.home(0).config()?.api_listen;
+        Ok(free_addresses((first.ip(), first.port().saturating_add(offset)).into(), 1)?[0])
     }
 
     pub fn genesis(&self) -> PathBuf {
@@ -80,9 +105,9 @@ impl Folder {
 
     pub fn found(
         &self,
-        validators: usize,
+        [validators, banks]: [usize; 2],
         governors: u8,
-        [epoch_length, cutoff]: [Duration; 2],
+        (epoch_length, days): (Duration, &crate::zones::DayArgs),
         version: u32,
         predecessor: Option<NetworkId>,
         first: SocketAddr,
@@ -97,7 +122,7 @@ impl Folder {
             epoch_seconds: epoch_length.as_secs(),
             trusting_seconds: TRUSTING_SECONDS,
             unbonding_seconds: TRUSTING_SECONDS + 1,
-            cutoff_seconds: cutoff.as_secs(),
+            cutoff_seconds: days.in_utc(),
             quota: Quota { holds: Quota::HOLDS_OF_NEW_NETWORKS, ..Quota::default() },
             ..Rules::default()
         };
@@ -105,7 +130,6 @@ impl Folder {
             (1..TRUSTING_SECONDS).contains(&rules.epoch_seconds),
             "an epoch lasts from a second to ten years"
         );
-        ensure!(rules.cutoff_seconds < rules.day_seconds, "the cut-off must be less than 24h");
         let addresses = free_addresses(first, 4 * validators)?;
         fs::create_dir_all(&self.0).with_context(|| format!("cannot create {}", self.0.display()))?;
 
@@ -114,6 +138,7 @@ impl Folder {
             let [api, peer, admin, cosigner] = [0, 1, 2, 3].map(|kind| addresses[kind * validators + nth]);
             let node_key = keygen::generate();
             let config = Config {
+                api_url: Some(format!("http://{api}")),
                 admin_listen: Some(admin),
                 localnet: true,
                 threads: Some(2),
@@ -148,11 +173,11 @@ impl Folder {
             });
         }
         let (currency, first_owner) = (rules.stake_currency, ClientId(0));
-        let genesis = Genesis {
+        let mut genesis = Genesis {
             name: "localnet".into(),
             time: epochal_client::now(),
             version,
-            directory: GenesisDirectory { overseer: None, members: listings },
+            directory: GenesisDirectory { members: listings, cutoff: days.in_zone(), ..Default::default() },
             tags: None,
             predecessor,
             term_seconds: None,
@@ -170,6 +195,9 @@ impl Folder {
                 owners: 1,
             }],
         };
+        if banks > 1 {
+            self.add_banks(&mut genesis, banks)?;
+        }
         files::Json::GENESIS.write(&self.genesis(), &genesis)?;
 
         let mut profile =
@@ -178,7 +206,36 @@ impl Folder {
             profile.digest = Some(self.home(nth).found(&genesis, None, voting)?.digest());
             profile.endpoints.push(format!("http://{}", addresses[nth]));
         }
+        for bank in 1..banks {
+            let key = Some(format!("client-{bank}.key"));
+            let own = Profile { client: Some(ClientId(bank as u32)), key, ..profile.clone() };
+            fs::write(self.profile_of(bank), toml::to_string(&own)?)?;
+        }
         Ok(fs::write(self.profile(), toml::to_string(&profile)?)?)
+    }
+
+    /// Gives each of the first members a BIC, a client with its number and an account, and names an overseer.
+    fn add_banks(&self, genesis: &mut Genesis, count: usize) -> Result<()> {
+        for (bank, listing) in genesis.directory.members.iter_mut().enumerate().take(count) {
+            listing.bic = Some(format!("{}XXX", BICS[bank]));
+            if bank > 0 {
+                let key = new_key(&self.0.join(format!("client-{bank}.key")))?;
+                genesis.clients.push(GenesisClient { member: listing.member, key });
+            }
+        }
+        let run = AccountRun {
+            count: count as u64,
+            owners: count as u32,
+            balance: BANK_BALANCE,
+            ..genesis.accounts[0]
+        };
+        genesis.accounts.push(run);
+        let secret = keygen::generate();
+        write_key(self.0.join("overseer.key"), &secret)?;
+        let encryption_key = epochal_client::DecryptionKey::new(&secret).public();
+        genesis.directory.overseer =
+            Some(Overseer { name: "The overseer".into(), credentials: Vec::new(), encryption_key });
+        Ok(())
     }
 }
 
@@ -197,8 +254,8 @@ fn new_key(path: &Path) -> Result<PublicKey> {
 }
 
 /// The first free ports from that one on.
-pub fn free_addresses(first: SocketAddr, count: usize) -> Result<Vec<SocketAddr>> {
-    let all = (first.port().max(1)..=u16::MAX).map(|port| SocketAddr::new(first.ip(), port));
+fn free_addresses(first: SocketAddr, count: usize) -> Result<Vec<SocketAddr>> {
+    let all = (first.port()..=u16::MAX).map(|port| SocketAddr::new(first.ip(), port));
     let free: Vec<_> = all.filter(|address| TcpListener::bind(address).is_ok()).take(count).collect();
     ensure!(free.len() == count, "there are not {count} free ports from {first} on; give another --listen");
     Ok(free)

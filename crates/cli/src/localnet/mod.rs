@@ -1,7 +1,10 @@
 //! `epochal localnet`: a whole network on this machine, each validator and each cosigner a process of its own.
 
+mod answering;
+mod banks;
 mod folder;
 mod gateway;
+mod postgres;
 mod validators;
 
 use std::net::SocketAddr;
@@ -29,9 +32,16 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How many validators [default: 4]
+    /// How many validators [default: 4, or one for each bank]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
     validators: Option<u8>,
+    /// Found a payment scheme: so many banks with BICs and gateways, of which the last answers by itself, and the operator's page
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(2..=folder::BICS.len() as i64),
+        conflicts_with_all = ["no_gateway", "protocol_version"])]
+    banks: Option<u8>,
+    /// A PostgreSQL database for the operator's page, like postgres://user@host/name [default: a temporary server]
+    #[arg(long, value_name = "URL")]
+    database: Option<String>,
     /// How many governors a new network has. A motion needs a majority of them
     #[arg(long, default_value_t = 1, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..=9))]
     governors: u8,
@@ -41,9 +51,8 @@ pub struct Args {
     /// How long an epoch lasts, such as 10s or 1h [default: 1m]
     #[arg(long, value_name = "TIME", value_parser = parse_length)]
     epoch_length: Option<Duration>,
-    /// How long after midnight UTC each business day of a new network ends, such as 17h [default: 0s]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    cutoff: Option<Duration>,
+    #[command(flatten)]
+    days: crate::zones::DayArgs,
     /// The protocol version that it begins with, for tests of an upgrade
     #[arg(long, hide = true, default_value_t = epochal_protocol::VERSION)]
     protocol_version: u32,
@@ -51,7 +60,7 @@ pub struct Args {
     #[arg(long, hide = true)]
     predecessor: Option<NetworkId>,
     /// The first client API's address. Other listeners take the next free ports
-    #[arg(long, default_value = "127.0.0.1:7200", value_name = "IP:PORT")]
+    #[arg(long, default_value = "127.0.0.1:7200", value_name = "IP:PORT", value_parser = parse_first_address)]
     listen: SocketAddr,
     /// Stop after the first transfer
     #[arg(long)]
@@ -66,23 +75,41 @@ fn parse_length(text: &str) -> Result<Duration, humantime::DurationError> {
     text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
 }
 
+fn parse_first_address(text: &str) -> Result<SocketAddr> {
+    let address: SocketAddr = text.parse()?;
+    ensure!(
+        address.port() != 0,
+        "a localnet counts its ports up from this one, so give a port other than 0, such as 7200"
+    );
+    Ok(address)
+}
+
 impl Args {
     pub async fn run(self, output: Output) -> Result<()> {
         let signalled = epochal_node::stop_signal()?;
         let (folder, mut validators) = (Folder(self.dir.clone()), Validators::default());
+        let mut scheme = banks::Scheme::default();
         let result = tokio::select! {
-            result = self.serve(&folder, &mut validators, output) => result,
+            result = self.serve(&folder, &mut validators, &mut scheme, output) => result,
             () = signalled => Ok(()),
         };
         validators.stop().await;
+        scheme.stop().await;
         result.inspect(|()| {
             output.remark(format_args!("Stopped. The network is kept in {}.", self.dir.display()))
         })
     }
 
-    async fn serve(&self, folder: &Folder, validators: &mut Validators, output: Output) -> Result<()> {
+    async fn serve(
+        &self,
+        folder: &Folder,
+        validators: &mut Validators,
+        scheme: &mut banks::Scheme,
+        output: Output,
+    ) -> Result<()> {
         let (mut started, mut lines) = (Vec::new(), String::new());
-        for nth in 0..self.found_or_resume(folder, output)? {
+        let [count, banks] = self.found_or_resume(folder, output)?;
+        for nth in 0..count {
             let (home, config) = (folder.home(nth), folder.home(nth).config()?);
             let cosigner = validators.start(Kind::Cosigner, folder.cosigner(nth).path())?;
             let (pid, api) =
@@ -101,17 +128,12 @@ impl Args {
         };
         let mut suggestions = self.suggestions(folder, &saved);
         if !self.once && !self.no_gateway {
-            let address = gateway::start(folder, validators).context("cannot start the gateway")?;
-            tokio::select! {
-                () = gateway::listens(address) => {}
-                casualty = validators.casualty() => bail!(casualty),
-            }
-            suggestions += &format!(
-                "
-Or pay in plain JSON, through the gateway:
-  {}",
-                gateway::curl(folder, address)
-            );
+            let address = gateway::start(folder, 0, validators).await.context("cannot start the gateway")?;
+            suggestions += &if banks > 1 {
+                scheme.start(folder, (address, banks), self.database.clone(), validators).await?
+            } else {
+                format!("\nOr pay in plain JSON, through the gateway:\n  {}", gateway::curl(folder, address))
+            };
         }
         receipt::show(&saved.receipt(), output)?;
         output.remark(suggestions);
@@ -124,21 +146,26 @@ Or pay in plain JSON, through the gateway:
         bail!("every validator has stopped")
     }
 
-    /// Returns how many validators it has.
-    fn found_or_resume(&self, folder: &Folder, output: Output) -> Result<usize> {
-        let dir = self.dir.display();
+    /// Returns how many validators it has, and how many banks with a client.
+    fn found_or_resume(&self, folder: &Folder, output: Output) -> Result<[usize; 2]> {
+        let (dir, needs_banks) =
+            (self.dir.display(), "--database is for the operator's page, which comes with --banks");
         if !folder.profile().exists() {
-            let count = self.validators.unwrap_or(DEFAULT_VALIDATORS).into();
+            let banks = self.banks.unwrap_or(1);
+            let counts @ [count, banks] =
+                [self.validators.unwrap_or(DEFAULT_VALIDATORS.max(banks)), banks].map(usize::from);
+            ensure!(banks <= count, "each bank has a validator, so give at least --validators {banks}");
+            ensure!(banks > 1 || self.database.is_none(), needs_banks);
             folder.found(
-                count,
+                counts,
                 self.governors,
-                [self.epoch_length.unwrap_or(DEFAULT_EPOCH), self.cutoff.unwrap_or_default()],
+                (self.epoch_length.unwrap_or(DEFAULT_EPOCH), &self.days),
                 self.protocol_version,
                 self.predecessor,
                 self.listen,
             )?;
             output.remark(format_args!("Founded a network of {count} validators in {dir}.\n"));
-            return Ok(count);
+            return Ok(counts);
         }
         let genesis: Genesis = files::read_json(&folder.genesis())?;
         let (count, epoch) = (genesis.founders.len(), genesis.rules.epoch());
@@ -149,14 +176,20 @@ Or pay in plain JSON, through the gateway:
             humantime::format_duration(epoch),
         );
         ensure!(
-            self.cutoff.is_none_or(|asked| asked.as_secs() == genesis.rules.cutoff_seconds),
+            self.days.fits(&genesis),
             "{dir} holds a localnet with another cut-off; delete it, or give another --dir"
         );
+        let banks = genesis.clients.len();
+        ensure!(
+            self.banks.is_none_or(|asked| usize::from(asked) == banks),
+            "{dir} holds a localnet that was not founded with so many --banks; delete it, or give another --dir"
+        );
+        ensure!(banks > 1 || self.database.is_none(), needs_banks);
         if folder.migrate(count)? {
             output.remark("Gave each validator a cosigner, and migrated its home.");
         }
         output.remark(format_args!("Resuming the network of {count} validators in {dir}.\n"));
-        Ok(count)
+        Ok([count, banks])
     }
 
     fn suggestions(&self, folder: &Folder, saved: &VerifiedReceipt) -> String {
@@ -206,6 +239,8 @@ async fn first_transfer(folder: &Folder) -> Result<VerifiedReceipt> {
     );
     let session = Session::open(profile, START_TIMEOUT).await?;
     let saved = draft.settle(&session).await.map(Settled::finish);
+    let line = || saved.as_ref().map(|saved| crate::output::entry_line(&saved.entry)).ok();
+    session.learn_units(Output { json: false }, line).await;
     // Nobody ordered this transfer, so it has no say in the exit status.
     crate::sent::record(None);
     session.close(saved)

@@ -1,27 +1,31 @@
 //! A localnet's processes.
 
 use std::fs::{self, File};
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// How long they get to stop cleanly.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const START_POLL: Duration = Duration::from_millis(10);
 const WATCH_GAP: Duration = Duration::from_millis(100);
 
 /// Each stops when its standard input ends, so none outlives this process, however that dies.
 #[derive(Default)]
 pub struct Validators(Vec<Running>);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub enum Kind {
     Node,
     Cosigner,
-    Gateway,
+    /// With its profile.
+    Gateway(PathBuf),
+    Follower(PathBuf),
 }
 
 struct Running {
@@ -37,13 +41,13 @@ impl Validators {
         let log = home.with_extension("log");
         let file = File::options().create(true).append(true).open(&log)?;
         let mut command = Command::new(crate::own_program::path());
-        match kind {
+        match &kind {
             Kind::Node => command.args(["node", "--stop-with-stdin", "--home"]).arg(home),
             Kind::Cosigner => command.args(["cosigner", "--stop-with-stdin", "--home"]).arg(home),
-            Kind::Gateway => {
-                command.args(["gateway", "--stop-with-stdin", "--config"]).arg(home.with_extension("toml"));
-                command.arg("--profile").arg(home.with_file_name(crate::profile::FILE_NAME));
-                command.arg("--trust-file").arg(home.with_extension("trust"))
+            Kind::Gateway(profile) | Kind::Follower(profile) => {
+                command.arg(if matches!(kind, Kind::Gateway(_)) { "gateway" } else { "follower" });
+                command.args(["--stop-with-stdin", "--config"]).arg(home.with_extension("toml"));
+                command.arg("--profile").arg(profile).arg("--trust-file").arg(home.with_extension("trust"))
             }
         };
         command
@@ -58,6 +62,19 @@ impl Validators {
         let id = child.id().unwrap_or_default();
         self.0.push(Running { kind, child, home: home.into(), log });
         Ok(id)
+    }
+
+    /// Waits until something listens there. It fails if one of the processes stops first.
+    pub async fn await_port(&mut self, address: SocketAddr) -> Result<()> {
+        let listens = async {
+            while TcpStream::connect(address).is_err() {
+                sleep(START_POLL).await;
+            }
+        };
+        tokio::select! {
+            () = listens => Ok(()),
+            casualty = self.casualty() => bail!(casualty),
+        }
     }
 
     /// Whether no node is left.

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use epochal_client::{Error, Outbox, OutboxError};
 use epochal_protocol::limits::MAX_TRANSFERS;
-use epochal_protocol::{Operation, Sender, Transfer};
+use epochal_protocol::{AccountId, Operation, Sender, Transfer};
 use serde_json::{Value, json};
 
 use self::end::End;
@@ -84,7 +84,7 @@ impl Payroll {
             |(key, operation): &(String, Operation)| anyhow::Ok(outbox.stored(key, operation)?.is_some());
         let mut new = Record::new(name.clone(), (network, client), batch, &transfers);
         let (end, mut is_begun, mut is_called_off) = (End::of(&name, &outbox), false, false);
-        let is_recorded = || register.has(&name, (network, client));
+        let is_recorded = || register.find(&name, (network, client)).map(|record| record.is_some());
         if !is_recorded()? {
             // The outbox may have been lost, or be another host's.
             let Session { client: calls, timeout, .. } = session;
@@ -224,6 +224,18 @@ async fn read_results(
     }
     session.save_progress()?;
     session.stop_on_conflict().map(|()| true)
+}
+
+/// Whom each row pays, if the payroll was begun from this outbox.
+pub fn first_payees(
+    batch: &Batch,
+    signing: &SigningArgs,
+    session: &Session,
+) -> Result<Option<Vec<AccountId>>> {
+    let Some(outbox) = outbox_of(signing) else { return Ok(None) };
+    let name = Name::of(&batch.path, signing.idempotency_key.as_deref());
+    let payer = (session.client.network().id(), signing.client()?);
+    Ok(Register::in_outbox(&outbox, session.timeout).find(&name, payer)?.map(|record| record.payees))
 }
 
 /// Makes the checks that come before a first run, and shows the totals.

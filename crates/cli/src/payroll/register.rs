@@ -9,7 +9,7 @@ use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail};
 use epochal_client::reference_of;
-use epochal_protocol::{ClientId, NetworkId, Time, Transfer, codec};
+use epochal_protocol::{AccountId, ClientId, NetworkId, Time, Transfer, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
@@ -72,6 +72,9 @@ pub struct Record {
     /// The digest of each file of results that a run has written, since last month's may have the same name and rows.
     #[serde(default)]
     pub results: BTreeSet<String>,
+    /// The account of each row, if any row has a BIC. A resumed payroll pays these, whatever a bank has listed since.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub payees: Vec<AccountId>,
 }
 
 pub struct Register {
@@ -90,8 +93,8 @@ impl Register {
         Ok(records.into_iter().filter(|record| !record.is_finished).collect())
     }
 
-    pub fn has(&self, name: &Name, payer: (NetworkId, ClientId)) -> Result<bool> {
-        Ok(self.read()?.iter().any(|record| record.name == *name && record.payer == payer))
+    pub fn find(&self, name: &Name, payer: (NetworkId, ClientId)) -> Result<Option<Record>> {
+        Ok(self.read()?.into_iter().find(|record| record.name == *name && record.payer == payer))
     }
 
     /// The record of the payroll with this one's name. If there is none, it is this one, provided that `check_new` passes.
@@ -173,10 +176,16 @@ impl Record {
     pub fn new(name: Name, payer: (NetworkId, ClientId), batch: &Batch, transfers: &[Transfer]) -> Self {
         let mut hasher = blake3::Hasher::new();
         for (row, Transfer { from, to, amount, .. }) in batch.rows.iter().zip(transfers) {
-            hasher.update(&codec::encode(&(from, to, amount, row.reference)));
+            // A file is the same payroll though a bank has since listed another account.
+            match &row.bic {
+                Some(bic) => hasher.update(&codec::encode(&(from, bic, amount, row.reference))),
+                None => hasher.update(&codec::encode(&(from, to, amount, row.reference))),
+            };
         }
         let (digest, begun) = (hasher.finalize().to_string(), epochal_client::now());
+        let has_bics = batch.rows.iter().any(|row| row.bic.is_some());
         Self {
+            payees: if has_bics { transfers.iter().map(|it| it.to).collect() } else { Vec::new() },
             name,
             payer,
             digest,

@@ -28,7 +28,8 @@ use crate::session::{Session, saved_light_client};
 use crate::values::parse_deadline;
 use crate::{files, keygen, receipt, sent, signed_file};
 
-/// How often a sequence may be lost to other commands of the same sender before this one gives up.
+/// How often a sequence may be lost to other commands of the same sender before this one gives up. Under an idempotency key the outcome
+/// would then be unknown, so that goes on until its timeout has passed too.
 const MAX_RACES: usize = 16;
 /// The field that marks the file of a request which was signed under an idempotency key.
 const KEYED: &str = "has_idempotency_key";
@@ -92,12 +93,26 @@ impl SigningArgs {
 
     /// The same, with the profile's client and key where none is given.
     pub fn of_client(mut self) -> Result<Self> {
+        self.default_to_client().map(|()| self)
+    }
+
+    pub fn default_to_client(&mut self) -> Result<()> {
         let profile = self.network.profile()?;
         self.signer = self.signer.or(profile.client.map(|client| client.0));
         if self.key.is_none() {
             self.key = profile.key()?;
         }
-        Ok(self)
+        Ok(())
+    }
+
+    /// The client's request that the outbox has under the idempotency key, whatever it does. This sends nothing.
+    pub fn stored_request(&self, session: &Session) -> Result<Option<Request>> {
+        let Some(key) = &self.idempotency_key else { return Ok(None) };
+        let void = Draft::new(Sender::Client(self.client()?), self.open_key()?, Operation::Void);
+        match void.once(key.clone()).outbox(session)?.stored(key, &Operation::Void) {
+            Err(OutboxError::KeyReused(first)) => Ok(Some(first)),
+            stored => Ok(stored?),
+        }
     }
 
     pub fn client(&self) -> Result<ClientId> {
@@ -267,15 +282,15 @@ impl Draft {
     /// Signs again only when a receipt shows that the sequence went to something else, and not to a void.
     pub async fn settle(&self, session: &Session) -> Result<Settled> {
         let (outbox, mut lost, mut races) = (self.outbox(session)?, None, 0);
-        let keyed = self.idempotency_key.as_deref().map(|key| (&outbox, key));
+        let (keyed, began) = (self.idempotency_key.as_deref().map(|key| (&outbox, key)), Instant::now());
         loop {
             let request = self.sign_next(session, &outbox, lost.as_ref()).await?;
             match keep_and_submit(session, &request, keyed).await {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::SequenceTaken(_))) => {
                     (lost, races) = (Some(request), races + 1);
-                    if races == MAX_RACES {
+                    if races >= MAX_RACES && (keyed.is_none() || began.elapsed() >= session.timeout) {
                         return Err(error.context(format!(
-                            "each of {MAX_RACES} sequences of {} had gone to another request; nothing was done",
+                            "each of {races} sequences of {} had gone to another request; nothing was done",
                             self.sender
                         )));
                     }
@@ -426,6 +441,7 @@ impl NetworkArgs {
             Ok(settled) => settled,
             Err(error) => return session.close(Err(error)),
         };
+        session.learn_units(output, || output::entry_line(&settled.saved.entry)).await;
         let saved = session.save_progress();
         // The receipt may be of either history.
         session.stop_on_conflict()?;

@@ -97,7 +97,9 @@ async fn is_taken_by_import(session: &Session, key: &str, stored: &Request) -> R
 fn used_by(first: &Request) -> anyhow::Error {
     let first = first.id().sequence;
     anyhow::Error::new(Unsettled::Refused(epochal_node::outcome_name(&Outcome::Repeated { first })))
-        .context(format!("the idempotency key is not called off, since sequence {first} has used it"))
+        .context(format!(
+            "the idempotency key is not called off, since sequence {first} has used it and may have paid, so read its receipt; as for this void"
+        ))
 }
 
 /// Sends the void. An earlier one is as good, unless it was late, or was meant for another key than the `stored` request's.

@@ -118,3 +118,25 @@ fn files_that_windows_has_saved_mean_the_same() {
     cluster.succeeds("submit payment.json");
     assert_eq!(cluster.json("balance 1")["balance"], 1_000_250);
 }
+
+#[test]
+fn a_sentence_names_the_currency_of_each_amount_or_says_that_it_is_in_minor_units() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let _localnet = crate::localnet::start_with(folder.path(), "--no-gateway");
+    let run = |line: &str| crate::command::succeeds(folder.path(), line);
+    run("account open USD");
+    for (line, words) in [
+        ("transfer --from 0 --to 1 --amount 2.50", "pays 2.50 EUR from account 0"),
+        ("transfer --from 0 --to 1 --amount 251minor", "pays 2.51 EUR from account 0"),
+        ("issue --to 10 --amount 110000.00", "issues 110000.00 USD to account 10"),
+        ("receipt get client:0 2 --out receipt.json", "pays 2.50 EUR"),
+        ("receipt verify receipt.json", "pays 2.50 EUR"),
+        ("receipt verify receipt.json --offline", "pays 250 minor units"),
+        ("log", "issues 110000.00 USD"),
+        ("hold --from 0 --to 1 --amount 7.00 --sign-to hold.json", "holds 7.00 EUR"),
+        ("submit hold.json", "holds 7.00 EUR"),
+    ] {
+        let printed = run(line);
+        assert!(printed.contains(words), "`{line}` printed {printed}");
+    }
+}

@@ -35,7 +35,7 @@ fn the_ledger_certifies_why_it_refuses_a_transfer_and_moves_nothing() {
     cluster.fails(
         "transfer --batch batch.csv --all-or-nothing",
         3,
-        "all refused, for transfer 2 (5 from account 0 to account 2)",
+        "all refused, for transfer 2 (0.05 EUR from account 0 to account 2)",
     );
     fs::write(cluster.path().join("hopeless.csv"), "from,to,amount_minor\n0,2,5\n0,2,5\n").unwrap();
     cluster.fails("transfer --batch hopeless.csv", 3, "nothing was done");

@@ -62,6 +62,22 @@ impl Cluster {
 
     /// The same, with an edit to the text of genesis.json.
     pub fn found_with(stakes: &[u64], rules: &str, edit: impl FnOnce(String) -> String) -> Self {
+        Self::found_from(stakes, rules, edit, ["", "--no-statements"])
+    }
+
+    /// Founded with more opening balances from a file. Its nodes keep statements.
+    pub fn found_with_balances(stakes: &[u64], csv: &Path) -> Self {
+        let option = format!("--accounts-csv {}", csv.display());
+        Self::found_from(stakes, &option, |genesis| genesis, [option.as_str(); 2])
+    }
+
+    /// The last argument has more options for `genesis digest` and for `genesis install`.
+    fn found_from(
+        stakes: &[u64],
+        rules: &str,
+        edit: impl FnOnce(String) -> String,
+        [digest, install]: [&str; 2],
+    ) -> Self {
         let mut this = Self::empty();
         let mut assemble =
             format!("genesis assemble --name test {rules} --accounts {}", ACCOUNTS.join(" --accounts "));
@@ -80,11 +96,13 @@ impl Cluster {
         this.succeeds(&assemble);
         let file = this.path().join("genesis.json");
         fs::write(&file, edit(fs::read_to_string(&file).unwrap())).unwrap();
-        this.genesis =
-            serde_json::from_value(this.json("genesis digest genesis.json")["digest"].take()).unwrap();
+        this.genesis = serde_json::from_value(
+            this.json(&format!("genesis digest genesis.json {digest}"))["digest"].take(),
+        )
+        .unwrap();
         for n in 0..stakes.len() {
             this.succeeds(&format!(
-                "genesis install genesis.json --no-statements --home node-{n} --digest {}",
+                "genesis install genesis.json {install} --home node-{n} --digest {}",
                 this.genesis
             ));
         }

@@ -1,4 +1,4 @@
-//! The disaster drill, by the commands of `docs/disaster.md`.
+//! The disaster drill, by the commands of `docs/operate/disaster.md`.
 //!
 //! Five banks have equal stakes. Banks 3 and 4 lose their machines under load. Bank 2 survives, but has been down for
 //! an epoch, so that it is too far behind to check the plan and is needed for a quorum all the same.
@@ -32,7 +32,7 @@ const UNSIGNED: &str = "no committee signed";
 fn the_survivors_carry_the_log_on_by_the_runbook() {
     let mut drill = Drill {
         cluster: Cluster::running(&[100; 5], ""),
-        manual: Manual::of_section("docs/disaster.md", "Carry the log on"),
+        manual: Manual::of_section("docs/operate/disaster.md", "Carry the log on"),
     };
     let uninformed = drill.cluster.client(0..5);
     let signer = Arc::new(drill.cluster.signer(&uninformed));

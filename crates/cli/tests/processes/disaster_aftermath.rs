@@ -5,7 +5,7 @@ use std::fs;
 use epochal_client::trust_file;
 use epochal_disaster::{Plan, Report, SignedReport};
 use epochal_node::{Config, History, Home, Statements};
-use epochal_protocol::{Checkpoint, Epoch, Hash, codec};
+use epochal_protocol::{Checkpoint, Epoch, Hash, VERSION, codec};
 use epochal_replica::Role;
 
 use crate::cluster::Cluster;
@@ -263,7 +263,7 @@ fn a_node_without_a_seat_drafts_the_plan_and_gives_the_only_witness_its_state() 
     cluster.start(2);
     cluster.status(2);
     cluster.succeeds(&format!("trust renew {digest} --home node-0 --endpoint {}", cluster.endpoint(2)));
-    let runbook = include_str!("../../../../docs/disaster.md");
+    let runbook = include_str!("../../../../docs/operate/disaster.md");
     let seed = runbook.split("```toml").nth(1).and_then(|rest| rest.split("```").next()).unwrap_or_default();
     let seed = seed.replace("NODE_KEY", &drafter).replace("HOST:PORT", &cluster.address(2));
     let config = cluster.path().join("node-0/config.toml");
@@ -321,6 +321,30 @@ fn the_word_of_a_cosigner_or_an_operator_holds_for_no_other_report() {
         fs::write(cluster.path().join("forged"), [MAGIC, &codec::encode(&forged)].concat()).unwrap();
         cluster.fails(&plan("forged"), 1, "not the report that was vouched for");
     }
+}
+
+/// M1105. Once the key is seated, a backup has it whole. With a cosigner's word for it, a thief could report in a later disaster.
+#[test]
+fn no_cosigner_vouches_for_a_report_from_before_version_4() {
+    let version = |version| format!("\"version\": {version}");
+    let mut cluster =
+        Cluster::found_with(&[100], "", |genesis| genesis.replace(&version(VERSION), &version(3)));
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    cluster.kill(0);
+    // The second time, the offered key is read masked from the disk.
+    for _ in 0..2 {
+        cluster.succeeds("disaster report --home node-0 --erase-voting-keys --out report");
+    }
+    let report = fs::read(cluster.path().join("report")).unwrap();
+    assert_eq!(codec::decode::<SignedReport>(&report[b"epochal report 2\n".len()..]).unwrap().voucher, None);
+
+    let digest = cluster.json("disaster plan report --home node-0 --out plan")["digest"].take();
+    let digest = digest.as_str().unwrap();
+    cluster.succeeds(&format!("disaster sign plan --digest {digest} --key operator-0.key --out ok"));
+    cluster.succeeds(&format!("disaster adopt plan ok --digest {digest} --home node-0"));
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
 }
 
 #[test]

@@ -389,7 +389,7 @@ pub fn wait_until(cluster: &Cluster, node: usize, condition: &str) {
     assert!(command::eventually(&line, || waiting.0.try_wait().unwrap()).success());
 }
 
-/// Follows "Replace a disk" in `docs/runbooks.md` for each validator. Those that are `restored` come back from an early backup.
+/// Follows "Replace a disk" in `docs/operate/runbooks.md` for each validator. Those that are `restored` come back from an early backup.
 fn replace_every_disk(prunes: bool, restored: &[usize]) {
     let (mut cluster, traffic) = with_slow_backfill(prunes);
     for node in restored {
@@ -452,7 +452,7 @@ fn founders_that_prune_hand_every_entry_over_to_a_wholly_new_committee() {
     replace_the_committee(true);
 }
 
-/// Follows "Join" and "Leave" in `docs/runbooks.md`. Each founder erases its home as soon as it is told that it may.
+/// Follows "Join" and "Leave" in `docs/operate/membership.md`. Each founder erases its home as soon as it is told that it may.
 fn replace_the_committee(prunes: bool) {
     let (mut cluster, traffic) = with_slow_backfill(prunes);
     let saved = traffic.finish(&cluster);
@@ -525,7 +525,7 @@ fn an_archive_of_another_network_is_not_written_to() {
     until("it refuses", || second.warnings(0).iter().any(|warning| warning.contains("another network")));
 }
 
-/// Follows "A gap that nobody can fill" in `docs/history.md`, and then replaces every disk. New clients and nodes can still start.
+/// Follows "A gap that nobody can fill" in `docs/operate/history.md`, and then replaces every disk. New clients and nodes can still start.
 #[test]
 fn a_checkpoint_that_all_have_lost_is_waived_and_no_entry_is_lost() {
     let mut cluster = running();

@@ -1,4 +1,4 @@
-//! Holds each example in `docs/json-output.md` against what the command really prints.
+//! Holds each example in `docs/reference/json-output.md` against what the command really prints.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -17,7 +17,7 @@ struct Examples(BTreeMap<String, Value>);
 
 impl Examples {
     fn read() -> Self {
-        let page = fs::read_to_string(root().join("docs/json-output.md")).unwrap();
+        let page = fs::read_to_string(root().join("docs/reference/json-output.md")).unwrap();
         let examples = page.split("\n### ").skip(1).map(|section| {
             let (heading, text) = section.split_once('\n').unwrap();
             let (example, _) = text.split_once("```json").unwrap().1.split_once("```").unwrap();

@@ -129,7 +129,7 @@ fn an_encrypted_key_signs_and_openssl_reads_and_writes_the_same_format() {
 #[test]
 fn the_guide_to_keys_works() {
     let desk = Desk::new();
-    desk.run(&blocks("docs/keys.md", "sh").replace(MODULES[0], desk.module));
+    desk.run(&blocks("docs/operate/keys.md", "sh").replace(MODULES[0], desk.module));
 }
 
 #[test]

@@ -24,6 +24,14 @@ fn once_settles_a_transfer_and_a_second_run_resumes_the_same_log() {
     fails(folder.path(), "localnet --once --validators 5", 1, "with 4 validators");
 }
 
+/// N1103.
+#[test]
+fn port_0_is_refused_before_anything_is_made() {
+    let folder = TempDir::new().unwrap();
+    fails(folder.path(), &format!("localnet --once --listen {}:0", own_address()), 2, "a port other than 0");
+    assert!(!folder.path().join("localnet").exists());
+}
+
 /// Returns once the first transfer has settled, with the validators' API addresses and the suggested commands.
 pub fn start(folder: &Path) -> (Child, Vec<String>, String) {
     let (child, validators, suggestions) = start_in_full(folder);

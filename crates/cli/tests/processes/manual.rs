@@ -6,20 +6,26 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The `sh` blocks of these are run whole, beside a localnet.
-const GUIDES: [&str; 8] = [
+const GUIDES: [&str; 14] = [
     "api.md",
     "auditing.md",
     "banking.md",
+    "first-payment.md",
+    "follower.md",
     "gateway.md",
     "iso20022.md",
     "keys.md",
+    "old-keys.md",
     "paying.md",
+    "payroll.md",
     "recipes.md",
+    "scheme.md",
+    "treasury.md",
 ];
 /// The commands of these pages are run by drills of their own.
-const DRILLED: [&str; 2] = ["disaster.md", "second-site.md"];
+const DRILLED: [&str; 5] = ["containers.md", "deploying.md", "disaster.md", "second-site.md", "trial.md"];
 /// In these, `epochal …` is the label of a hash or a file.
-const WITH_LABELS: [&str; 2] = ["formats.md", "state.md"];
+const WITH_LABELS: [&str; 3] = ["client-files.md", "formats.md", "state.md"];
 
 pub type Blanks<'a> = [(&'a str, &'a str)];
 
@@ -28,10 +34,12 @@ pub fn root() -> PathBuf {
 }
 
 /// Every document but the journal, which tells of the past.
-pub fn documents() -> Vec<PathBuf> {
-    let folders = ["", "docs", "sdk/python", "sdk/java", "sdk/gateway", "spec", "fuzz", "bench", "release"]
-        .map(|folder| fs::read_dir(root().join(folder)).unwrap());
-    let files = folders.into_iter().flatten().map(|file| file.unwrap().path());
+fn documents() -> Vec<PathBuf> {
+    let manual = ["docs", "docs/start", "docs/pay", "docs/operate", "docs/reference", "docs/internals"];
+    let others =
+        ["", "sdk/python", "sdk/java", "sdk/node", "sdk/gateway", "spec", "fuzz", "bench", "release"];
+    let folders = manual.into_iter().chain(others).map(|folder| fs::read_dir(root().join(folder)).unwrap());
+    let files = folders.flatten().map(|file| file.unwrap().path());
     files.filter(|path| path.extension().is_some_and(|extension| extension == "md")).collect()
 }
 
@@ -48,6 +56,14 @@ pub fn fill(text: &str, blanks: &Blanks) -> String {
         assert!(text.contains(blank), "`{text}` has no {blank}");
         text.replacen(blank, value, 1)
     })
+}
+
+/// Those pieces of code that are commands, without their comments and with single spaces.
+fn commands<'a>(code: impl Iterator<Item = &'a str>) -> impl Iterator<Item = String> {
+    let words = code.map(|code| Vec::from_iter(code.split(" #").next().unwrap().split_whitespace()));
+    words
+        .filter(|words| matches!(words[..], ["epochal" | "openssl" | "curl", _, ..]))
+        .map(|words| words.join(" "))
 }
 
 pub struct Manual {
@@ -70,21 +86,23 @@ impl Manual {
 
     fn of_texts(documents: impl Iterator<Item = (PathBuf, String)>) -> Self {
         let is_among = |path: &Path, names: &[&str]| names.iter().any(|name| path.ends_with(name));
-        let mut shown = BTreeSet::new();
+        let (mut shown, mut taken) = (BTreeSet::new(), Vec::new());
         for (path, text) in documents.filter(|(path, _)| !is_among(path, &WITH_LABELS)) {
-            let text = text.replace("\\\n", " ");
-            let code = text.split("```").enumerate().flat_map(|(nth, part)| match nth % 2 {
-                0 => part.split('`').skip(1).step_by(2).collect(),
-                _ if part.starts_with("sh\n") && is_among(&path, &GUIDES) => Vec::new(),
-                _ => part.lines().collect(),
-            });
-            let words = code.map(|code| Vec::from_iter(code.split(" #").next().unwrap().split_whitespace()));
-            let commands = words.filter(|words| matches!(words[..], ["epochal" | "openssl" | "curl", _, ..]));
-            shown.extend(commands.map(|words| words.join(" ")));
+            for (nth, part) in text.replace("\\\n", " ").split("```").enumerate() {
+                if nth % 2 == 0 {
+                    shown.extend(commands(part.split('`').skip(1).step_by(2)));
+                } else if part.starts_with("sh\n") && is_among(&path, &GUIDES) {
+                    // The guide's own test runs these, so prose may name them by their first words.
+                    taken.extend(commands(part.lines()).map(|command| command + " "));
+                } else {
+                    shown.extend(commands(part.lines()));
+                }
+            }
         }
-        // The guides begin with it.
+        // The guides begin with these.
         shown.remove("epochal localnet");
-        Self { shown, taken: RefCell::default() }
+        shown.remove("epochal localnet --banks 3");
+        Self { shown, taken: taken.into() }
     }
 
     /// The shortest command that begins so, with its blanks filled.

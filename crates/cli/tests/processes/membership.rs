@@ -51,6 +51,13 @@ fn a_newcomer_is_postponed_until_it_runs_and_then_takes_its_seat_as_others_leave
         3,
         "above the member's ceiling",
     );
+    // N1102. It does not wait for the money first.
+    cluster.keygen("enrolling");
+    cluster.fails(
+        "validator enrol 1500 --as 0 --key operator-0.key --client-key enrolling.key",
+        1,
+        "ceiling of 1000, so nothing was sent",
+    );
     assert_eq!(cluster.resolve("set-ceiling 0 1500"), "done");
     cluster.as_operator(0, "validator stake 1500 --from 0");
     cluster.as_operator(3, "validator leave");

@@ -1,4 +1,4 @@
-//! Founding a new network from a survivor's balances, by the commands of `docs/disaster.md`.
+//! Founding a new network from a survivor's balances, by the commands of `docs/operate/disaster.md`.
 
 use std::fs;
 use std::process::Command;
@@ -158,6 +158,34 @@ fn an_account_that_needed_approval_pays_nothing_alone_in_the_new_network() {
 }
 
 #[test]
+fn the_schemes_limits_and_cut_off_hold_in_the_new_network_and_a_capped_account_pays_nothing() {
+    let mut before = Value::Null;
+    let new = refounded(|old| {
+        old.resolve("set-time-limit 20s");
+        old.resolve("set-largest-amount EUR 50.00");
+        old.resolve("set-cutoff 18:00 --time-zone=-03:00");
+        old.succeeds("limit cap 1 --per-payment 1.00 --per-day 1.00 --as 0 --key operator-0.key");
+        before = old.json("scheme");
+    });
+    let after = new.json("scheme");
+    for rule in ["time_limit", "largest_amounts"] {
+        assert_eq!(after[rule], before[rule]);
+    }
+    assert_eq!(after["cutoff"], before["cutoffs_to_come"][0]["cutoff"]);
+    new.fails("transfer --from 1 --to 0 --amount 5.00", 3, "frozen");
+
+    let path = new.path().join("genesis.json");
+    let mut genesis: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    genesis["directory"]["members"][0]["bic"] = "BANKDEFFXXX".into();
+    fs::write(&path, genesis.to_string()).unwrap();
+    let shown = new.succeeds("genesis digest genesis.json --export export");
+    assert!(shown.contains("BANKDEFFXXX") && shown.contains("at most 50.00 EUR"), "{shown}");
+    genesis["directory"]["largest_amounts"] = json!([]);
+    fs::write(&path, genesis.to_string()).unwrap();
+    new.fails("genesis digest genesis.json --export export", 1, "other limits");
+}
+
+#[test]
 fn an_export_lists_each_payment_that_was_still_queued() {
     let mut position = Value::Null;
     let new =
@@ -308,7 +336,7 @@ impl Drill {
         Self {
             old,
             new: Cluster::empty(),
-            manual: Manual::of_section("docs/disaster.md", "Found a new network"),
+            manual: Manual::of_section("docs/operate/disaster.md", "Found a new network"),
         }
     }
 

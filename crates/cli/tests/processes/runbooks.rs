@@ -80,16 +80,16 @@ impl Banks {
         self.step("genesis install genesis", &[(HOME, "node-0"), ("DIGEST", &digest), (" --start", "")]);
 
         self.run("epochal credential all --read-all --out api.token --home node-0");
-        let history = fill(&blocks("docs/storage.md", "toml"), &[BUCKET]) + "segment_kib = 32\n";
-        self.write("settings", &(blocks("docs/operating.md", "toml") + &history));
+        let history = fill(&blocks("docs/operate/storage.md", "toml"), &[BUCKET]) + "segment_kib = 32\n";
+        self.write("settings", &(blocks("docs/operate/operating.md", "toml") + &history));
         self.run("cat settings >> node-0/config.toml && cp genesis.json node-0/");
         self.start(A, &self.manual.take("node --home /var", &[(HOME, "node-0")]));
 
         // Of two endpoints both must answer, and bank E's is often down.
         let a = self.api(A);
-        let endpoints =
-            [("a.example:7200", &*a), (", \"https://b.example:7200\", \"https://c.example:7200\"", "")];
-        let profile = fill(&blocks("docs/paying.md", "toml"), &endpoints);
+        let others = r#", "https://b.example:7200", "https://c.example:7200", "https://d.example:7200""#;
+        let endpoints = [("a.example:7200", &*a), (others, "")];
+        let profile = fill(&blocks("docs/pay/connecting.md", "toml"), &endpoints);
         let own = [("client = 7", "client = 0"), ("…64 hexadecimal digits…", &digest)];
         self.write("epochal.toml", &fill(&profile, &own));
         self.awaits(A, "voting, ready");
@@ -302,6 +302,8 @@ impl Banks {
         self.governors("governor set-spare-stake", &[("STAKE", "77")]);
         let status: serde_json::Value = serde_json::from_str(&self.step("status --json", &[])).unwrap();
         assert_eq!(status["spare_stake"], 77);
+        assert!(self.step("--version", &[]).ends_with("protocol 4)"));
+        assert_eq!(status["version"], 4);
         self.governors("governor allow-version", &[("VERSION", "5")]);
         self.awaits(A, "the governors allow 5");
     }
@@ -331,7 +333,10 @@ impl Banks {
         self.governors("governor set-bic MEMBER", &[("MEMBER", "1")]);
         self.governors("governor remove", &[("MEMBER", "1")]);
         let directory = self.step("directory", &[]);
-        assert!(directory.contains("Member 1: REMOVED") && !directory.contains("BANKESMM"), "{directory}");
+        assert!(
+            directory.contains("Member 1 \"Bank E\": REMOVED") && !directory.contains("BANKESMM"),
+            "{directory}"
+        );
         assert!(self.run("! epochal transfer --from 0 --to 10 --amount 1minor").contains("has been removed"));
     }
 

@@ -21,7 +21,7 @@ fn running() -> Cluster {
     cluster
 }
 
-/// The exchange of docs/recipes.md, with a shop that holds one cent in place of the agreed amount.
+/// The exchange of docs/pay/recipes.md, with a shop that holds one cent in place of the agreed amount.
 #[test]
 fn a_dealer_does_not_pay_for_a_hold_of_less_than_it_agreed_to() {
     let cluster = Cluster::running(&[1000; 2], "");

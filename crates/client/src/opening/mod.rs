@@ -11,3 +11,4 @@ mod start;
 pub use error::ProfileError;
 pub use profile::Profile;
 pub use session::Session;
+pub use start::through_outage;

@@ -7,6 +7,7 @@ use epochal_protocol::{ClientId, Hash, LightClient};
 use serde::{Deserialize, Serialize};
 
 use super::error::{ProfileError, cannot};
+use crate::transport::access::Certificates;
 use crate::{Error, Options, trust_file};
 
 /// A `key` that begins so, in any letter case, is in a hardware module, and is no path.
@@ -109,11 +110,12 @@ impl Profile {
     ) -> Result<Options, ProfileError> {
         let ca_pem = self.ca_file.as_deref().map(|file| read(file).map_err(cannot("read", file)));
         let options = Options { token, ca_pem: ca_pem.transpose()? };
-        if let (Err(why), Some(file)) = (options.check_certificates(), &self.ca_file) {
+        let certificates = Certificates::of(&options);
+        if let (Err(why), Some(file)) = (certificates.check(), &self.ca_file) {
             return Err(ProfileError::Invalid(format!("cannot use {}: {why}", file.display())));
         }
         for url in &self.endpoints {
-            options.check_endpoint(url).map_err(Error::Usage)?;
+            options.check_endpoint_with(url, &certificates).map_err(Error::Usage)?;
         }
         Ok(options)
     }

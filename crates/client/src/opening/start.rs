@@ -39,7 +39,7 @@ pub async fn client(profile: &Profile, options: Options, timeout: Duration) -> R
     })
 }
 
-/// Repeats a search for a checkpoint until enough endpoints answer it, or the time is up.
+/// Repeats a search such as [`Network::find_checkpoint`] until enough endpoints answer it, or the time is up.
 pub async fn through_outage<T, F>(timeout: Duration, search: impl Fn() -> F) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>>,

@@ -27,7 +27,7 @@ impl Outbox {
     /// Until then, a key with details that was used under `old` is unknown. Returns how many keys it has changed. It is safe to call
     /// again.
     pub fn rekey(&self, old: &SigningKey, timeout: Duration) -> Result<u64, OutboxError> {
-        let (old, mut changed) = (self.secret_of(old)?, 0);
+        let (old, mut changed) = (self.secret_of(old, timeout)?, 0);
         self.create()?;
         for entry in fs::read_dir(&self.folder)? {
             changed += u64::from(self.encrypt_file(&entry?.path(), |line| old.open(line), timeout)?);
@@ -62,16 +62,21 @@ impl Outbox {
         {
             return Ok(false);
         }
-        let secret = self.secret()?;
+        let secret = self.secret(timeout)?;
         self.locked(timeout, || {
             Ok(replace_privately(path, encrypted(&read()?, &open, secret).as_bytes()).map(|()| true)?)
         })
     }
 
     /// The digest of that seal's text, if the folder has it under this signing key. `path` is that of the key's request.
-    pub(super) fn kept_digest(&self, sealed: &Sealed, path: &Path) -> Result<Option<Hash>, OutboxError> {
+    pub(super) fn kept_digest(
+        &self,
+        sealed: &Sealed,
+        path: &Path,
+        timeout: Duration,
+    ) -> Result<Option<Hash>, OutboxError> {
         let Some(bytes) = read_if_any(&digests_beside(path))? else { return Ok(None) };
-        let secret = self.secret().map_err(|error| {
+        let secret = self.secret(timeout).map_err(|error| {
             OutboxError::InDoubt(format!("its sealed details cannot be compared, since {error}"))
         })?;
         let mut kept = lines::sound(&bytes).filter_map(|line| secret.open(line));
@@ -79,21 +84,27 @@ impl Outbox {
     }
 
     /// Call it before the request is stored. Earlier lines stay, since a crash may leave the earlier request in place.
-    pub(super) fn keep_digest(&self, sealed: &Sealed, path: &Path) -> Result<(), OutboxError> {
-        let (path, secret) = (digests_beside(path), self.secret()?);
+    pub(super) fn keep_digest(
+        &self,
+        sealed: &Sealed,
+        path: &Path,
+        timeout: Duration,
+    ) -> Result<(), OutboxError> {
+        let (path, secret) = (digests_beside(path), self.secret(timeout)?);
         let mut text = encrypted(&read_if_any(&path)?.unwrap_or_default(), plain, secret);
         text.extend(sealed.text_digest.0.map(|digest| secret.line(sealed.commitment, digest)));
         Ok(replace_privately(&path, text.as_bytes())?)
     }
 
-    fn secret(&self) -> Result<&Secret, SignError> {
+    fn secret(&self, timeout: Duration) -> Result<&Secret, SignError> {
         if let Some(secret) = self.secret.get() {
             return Ok(secret);
         }
-        self.secret_of(&self.key).map(|secret| self.secret.get_or_init(|| secret))
+        self.secret_of(&self.key, timeout).map(|secret| self.secret.get_or_init(|| secret))
     }
 
-    fn secret_of(&self, key: &SigningKey) -> Result<Secret, SignError> {
+    fn secret_of(&self, key: &SigningKey, timeout: Duration) -> Result<Secret, SignError> {
+        let key = self.hurried(key, timeout);
         Ok(Secret(key.sign(self.network, SigningDomain::Outbox, &codec::encode(&self.sender))?.0.into()))
     }
 }
@@ -137,7 +148,7 @@ mod tests {
     }
 
     fn kept(outbox: &Outbox, nth: usize) -> Option<Hash> {
-        outbox.kept_digest(&sealed(nth), &path(outbox, nth)).unwrap()
+        outbox.kept_digest(&sealed(nth), &path(outbox, nth), TIMEOUT).unwrap()
     }
 
     fn text_of(outbox: &Outbox, nth: usize) -> String {
@@ -148,7 +159,7 @@ mod tests {
     fn only_the_signing_key_reads_a_digest_and_equal_texts_look_unlike() {
         let folder = tempfile::tempdir().unwrap();
         let first = outbox(folder.path(), 1);
-        (0..2).for_each(|nth| first.keep_digest(&sealed(nth), &path(&first, nth)).unwrap());
+        (0..2).for_each(|nth| first.keep_digest(&sealed(nth), &path(&first, nth), TIMEOUT).unwrap());
         assert_eq!([1, 2].map(|seed| kept(&outbox(folder.path(), seed), 0)), [Some(DIGEST), None]);
         let [a, b] = [0, 1].map(|nth| text_of(&first, nth).split(' ').nth(1).unwrap().to_owned());
         assert!(a != b && a != DIGEST.to_string());
@@ -160,8 +171,8 @@ mod tests {
     fn a_rekeyed_folder_is_read_by_the_new_key_alone() {
         let folder = tempfile::tempdir().unwrap();
         let [old, new] = [1, 2].map(|seed| outbox(folder.path(), seed));
-        old.keep_digest(&sealed(0), &path(&old, 0)).unwrap();
-        new.keep_digest(&sealed(1), &path(&new, 1)).unwrap();
+        old.keep_digest(&sealed(0), &path(&old, 0), TIMEOUT).unwrap();
+        new.keep_digest(&sealed(1), &path(&new, 1), TIMEOUT).unwrap();
         assert_eq!([3, 1, 1].map(|seed| new.rekey(&key(seed), TIMEOUT).unwrap()), [0, 1, 0]);
         assert_eq!([kept(&new, 0), kept(&new, 1), kept(&old, 0)], [Some(DIGEST), Some(DIGEST), None]);
     }

@@ -3,17 +3,15 @@
 //! It executes only the first request with a tag, and answers any other as [repeated](Outcome::Repeated). So a void with the tag
 //! calls a key off for good. A late one uses no key up, and is how an outbox asks what a key has.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
 use epochal_protocol::{KeyTag, Operation, Outcome, Request, RequestId, Sequence, Time};
 
-use super::{
-    MAX_RACES, Outbox, OutboxError, first_free, is_absent, key_of, lost_every_race, reserved_in, tag_of,
-    unknown,
-};
+use super::{Outbox, OutboxError, Races, first_free, is_absent, key_of, reserved_in, tag_of, unknown};
 use crate::durable::{read_if_any, replace_privately};
 use crate::imported::{UNREAD, sequence_imported_by};
+use crate::record_lock::lock_timeout;
 use crate::signer::sign_tagged;
 use crate::{Client, Error, Sequences, VerifiedReceipt};
 
@@ -112,7 +110,8 @@ impl Outbox {
     /// A void that is meant only for this request's key, if the request has a tag.
     pub fn void_of(&self, stored: &Request) -> Result<Option<Request>, OutboxError> {
         let Some(tag) = stored.tag() else { return Ok(None) };
-        Ok(Some(sign_tagged(&self.key, self.network, stored.id(), &Operation::Void, None, tag)?))
+        let key = self.hurried(&self.key, lock_timeout());
+        Ok(Some(sign_tagged(&key, self.network, stored.id(), &Operation::Void, None, tag)?))
     }
 
     /// Ends a key whose stored request this void has [called off](Request::calls_off), unless another request has used it.
@@ -153,7 +152,8 @@ impl Outbox {
         }
         // The void takes a stored request's sequence if it can, since that would otherwise stay a gap.
         if let Some(stored) = self.locked(timeout, || self.read_sound(&path))? {
-            let void = self.sign(Some(idempotency_key), stored.id().sequence, &Operation::Void, None)?;
+            let void =
+                self.sign(Some(idempotency_key), stored.id().sequence, &Operation::Void, None, timeout)?;
             match client.submit(&void, timeout).await {
                 Err(Error::SequenceTaken(taker)) if *taker.request() == stored => {
                     return Ok(client.first_receipt(*taker, timeout).await?);
@@ -209,8 +209,6 @@ impl Outbox {
     }
 
     /// Sends a void with that tag under a new sequence, and returns its own receipt.
-    ///
-    /// Other hosts' orders wait for no proof of the sequences, and so win most races. It therefore goes on for as long as `timeout`.
     pub(super) async fn send_void(
         &self,
         client: &Client,
@@ -218,19 +216,26 @@ impl Outbox {
         until: Option<Time>,
         timeout: Duration,
     ) -> Result<VerifiedReceipt, OutboxError> {
-        let began = Instant::now();
-        for _ in (0..).take_while(|&races| races <= MAX_RACES || began.elapsed() < timeout) {
+        let mut races = Races::within(timeout);
+        loop {
             let used = client.sequences(self.sender, timeout).await?;
             let mut claim = Claim::new(self, used)?;
             let id = RequestId { sender: self.sender, sequence: claim.sequence };
-            let void = sign_tagged(&self.key, self.network, id, &Operation::Void, until, tag)?;
+            let void = sign_tagged(
+                &self.hurried(&self.key, timeout),
+                self.network,
+                id,
+                &Operation::Void,
+                until,
+                tag,
+            )?;
             let answer = client.submit(&void, timeout).await;
             claim.is_used = matches!(answer, Ok(_) | Err(Error::SequenceTaken(_)));
             if !matches!(answer, Err(Error::SequenceTaken(_))) {
                 return Ok(answer?);
             }
+            races.lose()?;
         }
-        Err(lost_every_race().into())
     }
 
     /// Stores the key's first request in place of the folder's own.

@@ -23,8 +23,8 @@ use super::halves::{Half, tag_of_half};
 use super::past::{Past, check_is_waived};
 use super::readiness::Kept;
 use super::{
-    BARRIER, MAX_RACES, Outbox, OutboxError, is_absent, key_of, lines, lost_every_race, reference_of,
-    reserved_in, reserved_text, tag_of,
+    BARRIER, Outbox, OutboxError, Races, is_absent, key_of, lines, reference_of, reserved_in, reserved_text,
+    tag_of,
 };
 use crate::durable::{read_if_any, replace_privately};
 use crate::imported::{UNREAD, import_by};
@@ -329,8 +329,13 @@ impl Run<'_> {
         let taker = match self.client.receipt(request.id(), self.timeout).await {
             Ok(Some(taker)) => taker,
             Ok(None) => {
-                let question =
-                    self.outbox.sign(Some(key), request.id().sequence, &Operation::Void, Some(long_ago()))?;
+                let question = self.outbox.sign(
+                    Some(key),
+                    request.id().sequence,
+                    &Operation::Void,
+                    Some(long_ago()),
+                    self.timeout,
+                )?;
                 match self.client.submit(&question, self.timeout).await {
                     Err(Error::SequenceTaken(taker)) => *taker,
                     answer => answer?,
@@ -363,7 +368,8 @@ impl Run<'_> {
         mut before: Option<Reading>,
     ) -> Result<Kept, OutboxError> {
         let Self { outbox: &Outbox { sender, .. }, client, timeout, .. } = *self;
-        let mut past = Past { client, sender, timeout, end: top, unread: 0, fenced: None };
+        let mut past =
+            Past { client, sender, timeout, end: top, unread: 0, fenced: None, are_gaps_waived: false };
         while past.end > 0 {
             let mut halves = past.read_on().await?;
             halves.retain(|it| !given.contains(it) && before.is_none_or(|read| it.0.0 >= read.top));
@@ -392,11 +398,13 @@ impl Run<'_> {
     ) -> Result<Vec<(T, VerifiedReceipt)>, OutboxError> {
         let (Self { outbox, client, timeout, .. }, mut entered) = (&*self, Vec::new());
         let (outbox, client, timeout) = (*outbox, *client, *timeout);
-        for _ in 0..=MAX_RACES {
+        let key = outbox.hurried(&outbox.key, timeout);
+        let mut races = Races::within(timeout);
+        loop {
             let mut requests = Vec::new();
             for (_, tag, (operation, until)) in &waiting {
                 let id = RequestId { sender: outbox.sender, sequence: self.take_sequence() };
-                requests.push(sign_tagged(&outbox.key, outbox.network, id, operation, *until, *tag)?);
+                requests.push(sign_tagged(&key, outbox.network, id, operation, *until, *tag)?);
             }
             let answers = join_all(requests.iter().map(|request| client.submit(request, timeout))).await;
             for (each, answer) in std::mem::take(&mut waiting).into_iter().zip(answers) {
@@ -408,9 +416,9 @@ impl Run<'_> {
             if waiting.is_empty() {
                 return Ok(entered);
             }
+            races.lose()?;
             self.next = self.next.max(client.sequences(outbox.sender, timeout).await?.next);
         }
-        Err(lost_every_race().into())
     }
 
     fn take_sequence(&mut self) -> Sequence {

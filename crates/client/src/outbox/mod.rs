@@ -1,7 +1,7 @@
 //! Paying under your own idempotency key, so that a rerun after a crash pays once.
 //!
 //! The ledger runs each sequence once. An outbox ties your key to a sequence: it stores the signed request before
-//! sending it, and sends those same bytes whenever the key is used again. `docs/formats.md` gives the files, which
+//! sending it, and sends those same bytes whenever the key is used again. `docs/reference/client-files.md` gives the files, which
 //! the command and the other SDKs share.
 //!
 //! Each request also carries a tag of its key, and the ledger executes only the first with each. So a folder that has forgotten a
@@ -15,6 +15,8 @@ mod import;
 mod likeness;
 mod lines;
 mod past;
+mod patience;
+mod races;
 mod readiness;
 mod reference;
 mod secret;
@@ -22,8 +24,9 @@ mod secret;
 use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use epochal_protocol::codec::Malformed;
@@ -32,6 +35,7 @@ use parking_lot::Mutex;
 
 pub use self::import::{Imported, OldFolders, UsedTwice};
 use self::likeness::Likeness;
+use self::races::Races;
 pub use self::reference::reference_of;
 use crate::durable::{folder_of, read_if_any, replace_privately};
 use crate::record_lock::{Turn, lock_exclusively, lock_timeout};
@@ -40,8 +44,6 @@ use crate::{Client, Code, Error, Sequences, SignError, Signer, SigningKey, Stage
 
 /// The longest idempotency key, which must fit a file's name in hexadecimal.
 const MAX_KEY_BYTES: usize = 100;
-/// How often a request may lose its sequence to others of the same sender before the call gives up.
-const MAX_RACES: usize = 16;
 /// The line that an import puts first in `reserved`. Releases that sign keys with no tag cannot read it, and so sign nothing more.
 const BARRIER: &str = "imported\n";
 
@@ -136,6 +138,8 @@ pub struct Outbox {
     /// The files that have yet to be searched for plain digests.
     sweep: Mutex<Option<fs::ReadDir>>,
     questions: Mutex<Questions>,
+    /// Counts the signatures that an external key has yet to give.
+    owed: Arc<()>,
 }
 
 impl Outbox {
@@ -156,6 +160,7 @@ impl Outbox {
             secret: Default::default(),
             sweep: Default::default(),
             questions: Default::default(),
+            owed: Default::default(),
         }
     }
 
@@ -175,7 +180,7 @@ impl Outbox {
     ///
     /// A refusal by the ledger is as final as a payment, and so is [`Error::CalledOff`]: to try again, use a new key.
     /// `until` is the request's [deadline](Signer::sign_until), of which the first call's counts. `timeout` applies to
-    /// each call that this makes.
+    /// each call that this makes, to each wait for an external key, and to its races with the sender's other hosts for a sequence.
     pub async fn submit(
         &self,
         client: &Client,
@@ -184,17 +189,15 @@ impl Outbox {
         until: Option<Time>,
         timeout: Duration,
     ) -> Result<VerifiedReceipt, OutboxError> {
-        let (mut lost, mut races) = (None, 0);
+        let (mut lost, mut races) = (None, Races::within(timeout));
         loop {
             let request =
                 self.request(client, idempotency_key, operation, until, lost.as_ref(), timeout).await?;
             match self.send(client, idempotency_key, &request, timeout).await {
-                Err(Error::SequenceTaken(_)) if races < MAX_RACES => {
-                    (lost, races) = (Some(request), races + 1)
-                }
-                Err(Error::SequenceTaken(_)) => return Err(lost_every_race().into()),
+                Err(Error::SequenceTaken(_)) => races.lose()?,
                 result => return Ok(result?),
             }
+            lost = Some(request);
         }
     }
 
@@ -216,7 +219,7 @@ impl Outbox {
         if matches!(result, Err(Error::Declined { code: Code::WrongKey, .. }))
             && request.key() != self.key.public()
         {
-            let twin = self.twin(idempotency_key, request).map_err(unknown)?;
+            let twin = self.twin(idempotency_key, request, timeout).map_err(unknown)?;
             result = match client.submit(&twin, timeout).await {
                 Ok(_) | Err(Error::SequenceTaken(_)) => client.submit(request, timeout).await,
                 failed => failed,
@@ -245,7 +248,7 @@ impl Outbox {
             return Ok(request);
         }
         let used = self.catch_up(client, timeout).await?;
-        self.request_given(idempotency_key, operation, until, lost, used, Pick::FirstFree)
+        self.request_within(idempotency_key, operation, until, lost, (used, Pick::FirstFree), timeout)
     }
 
     /// As [`Self::request`], except that it signs no order.
@@ -259,7 +262,9 @@ impl Outbox {
     ) -> Result<Option<Request>, OutboxError> {
         let path = self.path_of(idempotency_key)?;
         let live = || {
-            self.locked(timeout, || Ok(self.read_request(&path, operation)?.filter(|it| Some(it) != lost)))
+            self.locked(timeout, || {
+                Ok(self.read_request(&path, operation, timeout)?.filter(|it| Some(it) != lost))
+            })
         };
         let stored = match live() {
             // Another folder may have used the key first, for this very operation.
@@ -284,14 +289,20 @@ impl Outbox {
         if !self.is_free_of_halves(idempotency_key)? {
             return live();
         }
-        let guarded = |it: Request| if it.tag().is_some() { Ok(it) } else { self.twin(idempotency_key, &it) };
+        let guarded =
+            |it: Request| if it.tag().is_some() { Ok(it) } else { self.twin(idempotency_key, &it, timeout) };
         Ok(stored.map(guarded).transpose()?)
     }
 
     /// The same with the key's tag, under the present signing key. Only one of the two can settle.
-    fn twin(&self, idempotency_key: &str, request: &Request) -> Result<Request, SignError> {
+    fn twin(
+        &self,
+        idempotency_key: &str,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Request, SignError> {
         let operation = request.details().into_iter().fold(request.operation(), |bare, it| bare.with(*it));
-        self.sign(Some(idempotency_key), request.id().sequence, &operation, request.deadline())
+        self.sign(Some(idempotency_key), request.id().sequence, &operation, request.deadline(), timeout)
     }
 
     /// As [`Self::request`], for a caller that has read the sender's sequences itself. It asks the ledger nothing, so call
@@ -305,13 +316,29 @@ impl Outbox {
         used: Sequences,
         pick: Pick,
     ) -> Result<Request, OutboxError> {
+        self.request_within(idempotency_key, operation, until, lost, (used, pick), lock_timeout())
+    }
+
+    fn request_within(
+        &self,
+        idempotency_key: &str,
+        operation: &Operation,
+        until: Option<Time>,
+        lost: Option<&Request>,
+        (used, pick): (Sequences, Pick),
+        timeout: Duration,
+    ) -> Result<Request, OutboxError> {
         let (path, until) = (self.path_of(idempotency_key)?, lost.map_or(until, Request::deadline));
         let keep = |request: &Request| {
-            likeness::details_of(operation).sealed.iter().try_for_each(|it| self.keep_digest(it, &path))?;
+            likeness::details_of(operation)
+                .sealed
+                .iter()
+                .try_for_each(|it| self.keep_digest(it, &path, timeout))?;
             Ok(replace_privately(&path, request.bytes())?)
         };
-        self.locked(lock_timeout(), || {
-            match self.read_request(&path, operation)?.filter(|it| Some(it) != lost) {
+        let sign = |sequence| self.sign(Some(idempotency_key), sequence, operation, until, timeout);
+        self.locked(timeout, || {
+            match self.read_request(&path, operation, timeout)?.filter(|it| Some(it) != lost) {
                 Some(request) => Ok(request),
                 None => {
                     if !self.is_free_of_halves(idempotency_key)? {
@@ -320,8 +347,7 @@ impl Outbox {
                         ));
                     }
                     self.check_other_networks(idempotency_key)?;
-                    let request =
-                        self.sign_and_reserve(Some(idempotency_key), operation, until, used, pick, keep)?;
+                    let request = self.sign_and_reserve(used, pick, sign, keep)?;
                     self.questions.lock().free_keys.remove(idempotency_key);
                     Ok(request)
                 }
@@ -342,9 +368,12 @@ impl Outbox {
     ) -> Result<Request, OutboxError> {
         let (path, used) = (self.path_of(idempotency_key)?, client.sequences(self.sender, timeout).await?);
         let keep = |request: &Request| Ok(replace_privately(&path, request.bytes())?);
-        self.locked(timeout, || match self.read_request(&path, operation)?.filter(|it| Some(it) != lost) {
-            Some(request) => Ok(request),
-            None => self.sign_and_reserve(None, operation, None, used, Pick::FirstFree, keep),
+        let sign = |sequence| self.sign(None, sequence, operation, None, timeout);
+        self.locked(timeout, || {
+            match self.read_request(&path, operation, timeout)?.filter(|it| Some(it) != lost) {
+                Some(request) => Ok(request),
+                None => self.sign_and_reserve(used, Pick::FirstFree, sign, keep),
+            }
         })
     }
 
@@ -355,12 +384,17 @@ impl Outbox {
         operation: &Operation,
     ) -> Result<Option<Request>, OutboxError> {
         let path = self.path_of(idempotency_key)?;
-        self.locked(lock_timeout(), || self.read_request(&path, operation))
+        self.locked(lock_timeout(), || self.read_request(&path, operation, lock_timeout()))
     }
 
-    fn read_request(&self, path: &Path, operation: &Operation) -> Result<Option<Request>, OutboxError> {
+    fn read_request(
+        &self,
+        path: &Path,
+        operation: &Operation,
+        timeout: Duration,
+    ) -> Result<Option<Request>, OutboxError> {
         let Some(request) = self.read_sound(path)? else { return Ok(None) };
-        match Likeness::of(&request, operation, |sealed| self.kept_digest(sealed, path))? {
+        match Likeness::of(&request, operation, |sealed| self.kept_digest(sealed, path, timeout))? {
             Likeness::Other => return Err(OutboxError::KeyReused(request)),
             Likeness::Unsure => return Err(OutboxError::unsure_of(&request)),
             Likeness::Same => {}
@@ -416,7 +450,8 @@ impl Outbox {
         used: Sequences,
         pick: Pick,
     ) -> Result<Request, OutboxError> {
-        self.locked(lock_timeout(), || self.sign_and_reserve(None, operation, until, used, pick, |_| Ok(())))
+        let sign = |sequence| self.sign(None, sequence, operation, until, lock_timeout());
+        self.locked(lock_timeout(), || self.sign_and_reserve(used, pick, sign, |_| Ok(())))
     }
 
     /// A sequence that is not used, as far as `used` tells, and that no request of this outbox waits for.
@@ -428,11 +463,9 @@ impl Outbox {
     /// sequence, and this one is signed again. The other order would leave a gap that nothing fills.
     fn sign_and_reserve(
         &self,
-        idempotency_key: Option<&str>,
-        operation: &Operation,
-        until: Option<Time>,
         used: Sequences,
         pick: Pick,
+        sign: impl FnOnce(Sequence) -> Result<Request, SignError>,
         keep: impl FnOnce(&Request) -> Result<(), OutboxError>,
     ) -> Result<Request, OutboxError> {
         let mut reserved = reserved_in(&self.folder)?.split_off(&used.floor);
@@ -440,7 +473,7 @@ impl Outbox {
             Pick::FirstFree => first_free(&reserved, &self.questions.lock().sequences, used),
             Pick::Floor => used.floor,
         };
-        let request = self.sign(idempotency_key, sequence, operation, until)?;
+        let request = sign(sequence)?;
         keep(&request)?;
         reserved.insert(sequence);
         self.write_reserved(reserved.iter())?;
@@ -453,12 +486,15 @@ impl Outbox {
         sequence: Sequence,
         operation: &Operation,
         until: Option<Time>,
+        timeout: Duration,
     ) -> Result<Request, SignError> {
-        let id = RequestId { sender: self.sender, sequence };
+        let (id, signing_key) =
+            (RequestId { sender: self.sender, sequence }, self.hurried(&self.key, timeout));
         match idempotency_key {
-            Some(key) => sign_tagged(&self.key, self.network, id, operation, until, tag_of(key)),
-            None => Signer::new(self.network, self.key.clone(), self.sender, sequence)
-                .sign_until(operation, until),
+            Some(key) => sign_tagged(&signing_key, self.network, id, operation, until, tag_of(key)),
+            None => {
+                Signer::new(self.network, signing_key, self.sender, sequence).sign_until(operation, until)
+            }
         }
     }
 
@@ -497,8 +533,9 @@ impl Outbox {
     ) -> Result<T, OutboxError> {
         self.create()?;
         let began = Instant::now();
-        static TURN: Turn = Turn::new();
-        let _turn = TURN.take(timeout)?;
+        // One folder may have several names, so its turn goes by its inode. A slow key or disk then holds up few other folders.
+        static TURNS: [Turn; 251] = [const { Turn::new() }; _];
+        let _turn = TURNS[fs::metadata(&self.folder)?.ino() as usize % TURNS.len()].take(timeout)?;
         let lock = File::create(self.folder.join("lock"))?;
         lock_exclusively(&lock, timeout.saturating_sub(began.elapsed()))?;
         work()
@@ -507,11 +544,6 @@ impl Outbox {
 
 fn unknown(reason: impl ToString) -> Error {
     Error::Unknown { code: None, stage: Stage::Pending, reason: reason.to_string() }
-}
-
-/// That is final for the bytes that were signed, but another caller may sign again under the same key.
-fn lost_every_race() -> Error {
-    unknown("it lost every race for a sequence; call again with the same key")
 }
 
 fn file_name(idempotency_key: &str) -> Result<String, Malformed> {

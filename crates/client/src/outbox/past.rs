@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 use super::halves::Half;
 use super::unknown;
 use crate::signer::NO_DEADLINE;
-use crate::{Client, Code, Error, VerifiedReceipt};
+use crate::{Client, Code, Error, StatusResponse, VerifiedReceipt};
 
 /// How many receipts are asked for together.
 const AT_ONCE: usize = 256;
@@ -31,9 +31,12 @@ pub struct Past<'a> {
     pub unread: u64,
     /// The floor below the last fence that was read, and the sequences that were used between the two.
     pub fenced: Option<(u64, BTreeSet<u64>)>,
+    /// Whether [`check_is_waived`] has passed since the last batch was read.
+    pub are_gaps_waived: bool,
 }
 
-/// Fails unless the governors have waived some history. A node also lacks receipts while it rebuilds, and an import is for good.
+/// Fails unless the governors have waived some history, and an endpoint says that it has all the rest. A node also lacks receipts
+/// while it rebuilds, and an import is for good. A missing receipt does not show its position, so the waiver alone cannot tell.
 pub async fn check_is_waived(client: &Client, timeout: Duration) -> Result<(), Error> {
     if client.waived(timeout).await?.is_empty() {
         return Err(unknown(
@@ -41,7 +44,16 @@ pub async fn check_is_waived(client: &Client, timeout: Duration) -> Result<(), E
              governors have run `epochal governor waive-history`",
         ));
     }
-    Ok(())
+    let is_whole = |status: &StatusResponse| {
+        serde_json::from_str::<serde_json::Value>(&status.detail).is_ok_and(|detail| detail["whole"] == true)
+    };
+    match client.status_that(is_whole, timeout).await {
+        Err(Error::Unknown { .. }) => Err(unknown(
+            "the nodes lack some of the sender's receipts, and none has all the history that is not waived; import again once one \
+             of the profile's nodes has caught up and has stopped `rebuilding`",
+        )),
+        whole => whole.map(drop),
+    }
 }
 
 impl Past<'_> {
@@ -53,13 +65,20 @@ impl Past<'_> {
         let batch = Vec::from_iter((0..self.end).rev().filter(|it| !is_voided(it)).take(AT_ONCE));
         let found = self.read(&batch).await?;
         let missing = found.iter().filter(|it| matches!(it, Found::Missing)).count();
-        if missing > 0 {
+        let were_gaps_waived = std::mem::replace(&mut self.are_gaps_waived, missing > 0);
+        if missing > 0 && !were_gaps_waived {
             check_is_waived(self.client, self.timeout).await?;
+            // The node may have become whole only now, so the next call reads the same batch again.
+            return Ok(Vec::new());
         }
         self.end = batch.last().copied().unwrap_or(0);
         self.unread += missing as u64;
         if missing == AT_ONCE {
             self.pass_missing().await?;
+        }
+        if missing > 0 {
+            // The whole node may have gone down meanwhile, and left the answers to one that rebuilds.
+            check_is_waived(self.client, self.timeout).await?;
         }
         let mut halves = Vec::new();
         for saved in found.iter().filter_map(|it| if let Found::Receipt(it) = it { Some(it) } else { None }) {

@@ -125,6 +125,12 @@ impl<V: Validator> Balancer<V> {
         next.peek().is_some() && next.all(|validator| validator.health().is_congested(now))
     }
 
+    /// Whether the validator straggles so badly that the calls which it holds should go to the detour too.
+    pub fn is_far_behind(&self, now: Time, validator: &V) -> bool {
+        detour_round(validator, &self.validators, now)
+            .is_some_and(|detour| detour.health().is_worth_copies(validator.health(), now))
+    }
+
     /// Whether this client has a grievance against the validator.
     pub fn is_avoided(&self, now: Time, validator: &V) -> bool {
         self.penalty_of(validator).is_some_and(|penalty| now < penalty.avoided_until)
@@ -221,16 +227,33 @@ impl<V: Validator> Balancer<V> {
     }
 }
 
-/// The order of preference. While the home straggles, one that is known to be prompt goes before it. An unknown one might be
-/// far away, and so no better.
+/// The order of preference: the home, those of the client's own that are not far away, and the rest. A far one adds a round trip
+/// to every call, and several to the first.
+fn by_distance<V: Validator>(validators: &[V]) -> impl Iterator<Item = &V> {
+    let is_near = |validator: &&V| !validator.is_listed() && !validator.health().is_far();
+    let others = validators.iter().skip(1);
+    validators
+        .first()
+        .into_iter()
+        .chain(others.clone().filter(is_near))
+        .chain(others.filter(move |it| !is_near(it)))
+}
+
+/// The same, but while the first that is sound straggles, one that outdoes it goes before all.
 fn in_order<V: Validator>(validators: &[V], now: Time) -> impl Iterator<Item = &V> {
-    let detour = if validators.first().is_some_and(|home| home.health().straggles(now)) {
-        validators.iter().find(|validator| validator.health().is_prompt(now))
-    } else {
-        None
-    };
+    let first = by_distance(validators).find(|validator| validator.health().fault().is_none());
+    let detour = first.and_then(|first| detour_round(first, validators, now));
     let is_other = move |validator: &&V| detour.is_none_or(|detour| !detour.is(validator));
-    detour.into_iter().chain(validators.iter().filter(is_other))
+    detour.into_iter().chain(by_distance(validators).filter(is_other))
+}
+
+/// The validator to use in place of this one, if it straggles.
+///
+/// Latencies are taken at the client, so they include the way to each validator. One at the leader's site has its receipts
+/// first, but by no more than the way there and back takes. So a leader draws no clients from validators at their own site.
+fn detour_round<'a, V: Validator>(slow: &V, validators: &'a [V], now: Time) -> Option<&'a V> {
+    let straggler = Some(slow.health()).filter(|health| health.straggles(now))?;
+    by_distance(validators).find(|other| other.health().outdoes(straggler, now))
 }
 
 /// How long a penalty that has run out is remembered, so that the next pause can be longer.

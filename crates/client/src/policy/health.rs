@@ -61,6 +61,28 @@ pub struct Health {
     /// By how many microseconds its receipts have lately come later than all validators' together.
     lag: AtomicI64,
     straggles_until: AtomicU64,
+    /// How long its latest receipts took, and how long other validators' did at the same moments.
+    latency: Smoothed,
+    rivals_latency: Smoothed,
+    /// The fewest microseconds in which it has answered a poll, or zero.
+    quickest_poll: AtomicU64,
+}
+
+/// A latency, in microseconds. Fair queues answer some calls at once even in an overload, so no one receipt tells much.
+#[derive(Debug, Default)]
+struct Smoothed(AtomicU64);
+
+impl Smoothed {
+    fn get(&self) -> Duration {
+        Duration::from_micros(self.0.load(Relaxed))
+    }
+
+    /// The sample counts for the time that has `elapsed` since the last, but never for more than half.
+    fn add(&self, sample: Duration, elapsed: Duration) {
+        let gain = elapsed.div_duration_f64(limits::LATENCY_MEMORY).min(0.5);
+        let before = Some(self.get()).filter(|it| !it.is_zero()).unwrap_or(sample);
+        self.0.store((before.mul_f64(1.0 - gain) + sample.mul_f64(gain)).as_micros() as u64, Relaxed);
+    }
 }
 
 impl Health {
@@ -82,16 +104,34 @@ impl Health {
         self.fault.store(0, Relaxed);
     }
 
+    /// It has answered a poll on a new connection in this time, which is a few round trips.
+    pub fn on_polled(&self, took: Duration) {
+        let took = (took.as_micros() as u64).max(1);
+        _ = self
+            .quickest_poll
+            .fetch_update(Relaxed, Relaxed, |least| (least == 0 || took < least).then_some(took));
+    }
+
+    /// Whether it is known to be at another site than the process.
+    pub(super) fn is_far(&self) -> bool {
+        Duration::from_micros(self.quickest_poll.load(Relaxed)) > limits::NEAR_POLL
+    }
+
     /// Returns true to one caller when a health check is due. That caller must make it.
     pub(super) fn claim_check(&self, now: Time) -> bool {
         let postpone = |due| (due <= now.0).then_some((now + limits::EJECT_DOWN).0);
         self.fault().is_some() && self.next_check.fetch_update(Relaxed, Relaxed, postpone).is_ok()
     }
 
-    /// It has given a receipt after `latency`, while the process's receipts took `usual`. Comparing at the same moment keeps a
-    /// slow leader, who delays everyone, from counting against it. [`Self::on_served`] must follow.
-    pub(super) fn on_latency(&self, now: Time, latency: Duration, usual: Duration) {
+    /// It has given a receipt after `latency`, while the process's receipts took `usual`, and the latest from another
+    /// validator `rival`, if that is recent. Comparing at the same moment keeps a slow leader, who delays everyone, from counting
+    /// against it. [`Self::on_served`] must follow.
+    pub(super) fn on_latency(&self, now: Time, latency: Duration, usual: Duration, rival: Option<Duration>) {
         let elapsed = now - Time(self.last_served.load(Relaxed));
+        self.latency.add(latency, elapsed);
+        // A validator that is held against only itself would straggle whenever the whole network slowed down.
+        let Some(rival) = rival else { return };
+        self.rivals_latency.add(rival, elapsed);
         let bar = (usual / limits::STRAGGLER_PARTS).max(limits::LEAST_LAG).as_micros() as i64;
         // No one receipt may decide, however late it is and however long the silence before it was.
         let sample = (latency.as_micros() as i64 - usual.as_micros() as i64).clamp(-4 * bar, 4 * bar);
@@ -134,16 +174,43 @@ impl Health {
         now.0 < self.straggles_until.load(Relaxed)
     }
 
-    /// Whether the process is being served well by it at present. In an overload that is true of none, so no client moves.
-    pub(super) fn is_prompt(&self, now: Time) -> bool {
-        self.has_served(now, limits::MAX_TIMEOUT)
-            && self.fault().is_none()
+    /// How long a call should take here once this straggler's clients have come. If the process does not use this validator, that is
+    /// a whole poll more than at the others. But while those are slow, as in an overload, nothing says that this one has room.
+    fn latency_in_place_of(&self, straggler: &Self, now: Time) -> Option<Duration> {
+        if self.has_served(now, limits::MAX_TIMEOUT) {
+            return Some(with_more_load(self.latency.get()));
+        }
+        let (poll, rivals) =
+            (Duration::from_micros(self.quickest_poll.load(Relaxed)), straggler.rivals_latency.get());
+        (!poll.is_zero() && rivals < limits::MIN_TIMEOUT).then(|| with_more_load(rivals) + poll)
+    }
+
+    /// Whether it should answer sooner than this straggler last did. That ends if the clients that came have slowed it, and they then
+    /// go back. A network that is nearly full needs the straggler's share of the work done.
+    pub(super) fn outdoes(&self, straggler: &Self, now: Time) -> bool {
+        self.fault().is_none()
             && !self.is_congested(now)
             && !self.straggles(now)
+            && self.latency_in_place_of(straggler, now).is_some_and(|own| own < straggler.latency.get())
+    }
+
+    /// Whether the calls that this straggler holds are worth sending here too. A copy is more work for the whole network. So that
+    /// must be quick, and the straggler must take twice as long.
+    pub(super) fn is_worth_copies(&self, straggler: &Self, now: Time) -> bool {
+        let rivals = straggler.rivals_latency.get();
+        rivals < limits::MIN_TIMEOUT
+            && 2 * rivals < straggler.latency.get()
+            && (!self.has_served(now, limits::MAX_TIMEOUT) || self.latency.get() < limits::MIN_TIMEOUT)
     }
 
     /// Whether it has given any client a receipt of its own making within the timeout.
     pub(super) fn has_served(&self, now: Time, timeout: Duration) -> bool {
         now < Time(self.last_served.load(Relaxed)) + timeout
     }
+}
+
+/// What a validator's latency may become if it is given another's clients. The slower it is, the less room it has. So a latency of
+/// 200 ms grows by a sixth, and one of half a second or more doubles (journal 3090).
+fn with_more_load(latency: Duration) -> Duration {
+    latency.mul_f64(1.0 + latency.div_duration_f64(limits::MIN_TIMEOUT).powi(2).min(1.0))
 }

@@ -44,8 +44,13 @@ pub const PROBE_GAP: Duration = Duration::from_millis(50);
 pub const STRAGGLER_PARTS: u32 = 4;
 /// A smaller difference is not worth a new connection.
 pub const LEAST_LAG: Duration = Duration::from_millis(60);
-/// The time constant with which that lag is smoothed. It is longer than a leader's term, which favours the leader's site.
+/// The time constant with which that lag is smoothed.
 pub const LAG_MEMORY: Duration = Duration::from_secs(1);
+/// The same for each validator's latency, which decides whether a straggler's clients would gain by moving.
+pub const LATENCY_MEMORY: Duration = Duration::from_millis(100);
+
+/// A validator that has never answered a poll within this time is far away. With TLS, it stands for a round trip of 20 ms.
+pub const NEAR_POLL: Duration = Duration::from_millis(60);
 
 /// The first delay of the back-off. Its cap is [`MIN_TIMEOUT`].
 pub const FIRST_BACKOFF: Duration = Duration::from_millis(10);

@@ -20,7 +20,8 @@
 //! | What if nothing is answered? | a few probes, within a budget for the process | tail loss probes, RFC 8985 |
 //! | What if every validator is late? | the greatest timeout, and rare probes | |
 //! | Which validators are left alone? | ejection, until a health check passes | outlier detection, as in Envoy |
-//! | What if one serves, but late? | new calls take a detour to one that serves the process sooner | Cassandra's dynamic snitch |
+//! | What if one serves, but late? | calls take a detour to one that serves the process sooner, or that is nearer than its lag | Cassandra's dynamic snitch |
+//! | Which is tried after the home? | one at the process's own site, by how quickly it has answered polls | |
 //! | When is a refused call sent again? | exponential back-off with jitter | |
 
 mod balancer;

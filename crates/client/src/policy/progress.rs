@@ -3,11 +3,12 @@
 //! While a leader is being replaced, every validator is slow. Resending then would double the load just when the
 //! backlog must clear. So a submission counts as lost only once it is late *and* a later one has been answered.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use epochal_protocol::{Position, Time};
 
+use super::health::Health;
 use super::limits;
 
 /// Shared by the clients of one network. It has no lock: when two threads race, one sample is lost.
@@ -25,12 +26,30 @@ pub struct Progress {
     newest_committed: AtomicU64,
     last_receipt: AtomicU64,
     last_probe: AtomicU64,
+    /// Which validator gave the latest receipt, and its latency.
+    source: AtomicUsize,
+    source_latency: AtomicU64,
+    /// The latency of the latest receipt from another validator, and when that came.
+    rival_latency: AtomicU64,
+    rival_heard: AtomicU64,
 }
 
 impl Progress {
     /// The latency of the latest receipts.
     pub(super) fn usual(&self) -> Duration {
         Duration::from_micros(self.mean.load(Relaxed))
+    }
+
+    /// Notes that a validator has given a receipt after this latency. Returns the latest latency of any other, if that is recent.
+    pub(super) fn rival_latency(&self, now: Time, validator: &Health, latency: Duration) -> Option<Duration> {
+        let source = std::ptr::from_ref(validator).addr();
+        let before = self.source_latency.swap(latency.as_micros() as u64, Relaxed);
+        if ![0, source].contains(&self.source.swap(source, Relaxed)) {
+            self.rival_latency.store(before, Relaxed);
+            self.rival_heard.store(self.last_receipt.load(Relaxed), Relaxed);
+        }
+        let is_recent = now < Time(self.rival_heard.load(Relaxed)) + limits::MIN_TIMEOUT;
+        is_recent.then(|| Duration::from_micros(self.rival_latency.load(Relaxed)))
     }
 
     /// A latency that is unusually long at present.

@@ -4,6 +4,7 @@
 //! vouches for no other.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
 use epochal_protocol::{AccessKey, Audience};
@@ -56,28 +57,31 @@ impl Options {
     /// The PEM certificates to accept from this endpoint, or `None` for the system's. There are none if the file fails
     /// [`Self::check_certificates`], or lacks this endpoint's label.
     pub fn certificates_for(&self, url: &str) -> Option<String> {
-        Sections::part_for(url, self.ca_pem.as_deref()?).unwrap_or(Some(String::new()))
+        Certificates::of(self).for_endpoint(url)
     }
 
     /// Fails, and says why, if the file of certificates may have a label that cannot be read.
     pub fn check_certificates(&self) -> Result<(), String> {
-        self.ca_pem.as_deref().map_or(Ok(()), |bytes| Sections::parse(bytes).map(drop))
+        Certificates::of(self).check()
     }
 
     /// Fails, and says why, if no call to this endpoint could be made. Otherwise a slip in a spare endpoint shows only once the others fail.
     pub fn check_endpoint(&self, url: &str) -> Result<(), String> {
+        self.check_endpoint_with(url, &Certificates::of(self))
+    }
+
+    pub(crate) fn check_endpoint_with(&self, url: &str, certificates: &Certificates) -> Result<(), String> {
         let unusable = |why| format!("cannot use `{url}`: {why}");
         check_url(url).map_err(|why| unusable(why) + "; write http://host:port or https://host:port")?;
         let token = self.token_for(url).map_err(unusable)?.unwrap_or_default();
         if token.chars().any(char::is_control) {
             return Err(unusable("the token is not one line of text"));
         }
-        if let Some(bytes) = &self.ca_pem {
-            Sections::part_for(url, bytes)
-                .map_err(|why| format!("cannot use the file of certificates: {why}"))?;
-        }
+        let pem = certificates
+            .part_for(url)
+            .map_err(|why| format!("cannot use the file of certificates: {why}"))?;
         if has_tls(url)
-            && let Some(pem) = self.certificates_for(url)
+            && let Some(pem) = pem
         {
             let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
             if !found.is_ok_and(|found| RootCertStore::empty().add_parsable_certificates(found).0 > 0) {
@@ -109,6 +113,43 @@ fn has_tls(url: &str) -> bool {
     url.to_ascii_lowercase().starts_with("https:")
 }
 
+/// The file of certificates, if there is one. It is parsed once, since a client may have a thousand endpoints in it.
+pub(crate) struct Certificates(Result<Option<Sections>, String>);
+
+impl Certificates {
+    pub fn of(options: &Options) -> Self {
+        Self(options.ca_pem.as_deref().map(Sections::parse).transpose())
+    }
+
+    /// As [`Options::check_certificates`].
+    pub fn check(&self) -> Result<(), String> {
+        self.0.as_ref().map(drop).map_err(String::clone)
+    }
+
+    /// As [`Options::certificates_for`].
+    pub fn for_endpoint(&self, url: &str) -> Option<String> {
+        self.part_for(url).unwrap_or(Some(String::new()))
+    }
+
+    /// The certificates for this endpoint, or `None` for the system's. A missing label looks just like a misspelt one, which must
+    /// not leave the endpoint to other authorities. So it is refused.
+    fn part_for(&self, url: &str) -> Result<Option<String>, String> {
+        let Some(Sections { common, own }) = self.0.as_ref()? else { return Ok(None) };
+        let names_system =
+            |part: &str| !part.contains("-----BEGIN") && part.lines().any(|line| line == SYSTEM);
+        if own.is_empty() {
+            return Ok(Some(common.clone()));
+        }
+        match Audience::of(url).and_then(|audience| own.get(&audience)) {
+            Some(part) => Ok((!names_system(part)).then(|| part.clone())),
+            None if has_tls(url) => Err(format!(
+                "it has labels, but none for {url}; add the line `{LABEL} {url}`, and below it that endpoint's certificates or the line `{SYSTEM}`"
+            )),
+            None => Ok(None),
+        }
+    }
+}
+
 /// A file of certificates, cut at its labels.
 #[derive(Default)]
 struct Sections {
@@ -118,24 +159,6 @@ struct Sections {
 }
 
 impl Sections {
-    /// The certificates for this endpoint, or `None` for the system's. A missing label looks just like a misspelt one, which must
-    /// not leave the endpoint to other authorities. So it is refused.
-    fn part_for(url: &str, bytes: &[u8]) -> Result<Option<String>, String> {
-        let Self { common, mut own } = Self::parse(bytes)?;
-        let names_system =
-            |part: &str| !part.contains("-----BEGIN") && part.lines().any(|line| line == SYSTEM);
-        if own.is_empty() {
-            return Ok(Some(common));
-        }
-        match Audience::of(url).and_then(|audience| own.remove(&audience)) {
-            Some(part) => Ok((!names_system(&part)).then_some(part)),
-            None if has_tls(url) => Err(format!(
-                "it has labels, but none for {url}; add the line `{LABEL} {url}`, and below it that endpoint's certificates or the line `{SYSTEM}`"
-            )),
-            None => Ok(None),
-        }
-    }
-
     /// A label that went unnoticed would make one bank's certificate an authority for others. So a line that may be meant as
     /// one is refused unless it is one.
     fn parse(bytes: &[u8]) -> Result<Self, String> {
@@ -197,16 +220,22 @@ fn is_one_slip(a: &str, b: &str) -> bool {
     adds(a, b) || adds(b, a) || swaps
 }
 
-/// One client's options, and the endpoint to which a plain token is bound.
+/// The addresses to dial in place of those that some URLs name.
+pub type Routes = Arc<BTreeMap<String, SocketAddr>>;
+
+/// One client's options and routes, and the endpoint to which a plain token is bound.
 #[derive(Clone)]
 pub struct Access {
     pub options: Arc<Options>,
+    pub(crate) certificates: Arc<Certificates>,
+    pub routes: Routes,
     first: Arc<OnceLock<String>>,
 }
 
 impl Access {
     pub fn new(options: Options) -> Self {
-        Self { options: Arc::new(options), first: Arc::default() }
+        let certificates = Arc::new(Certificates::of(&options));
+        Self { options: Arc::new(options), certificates, routes: Routes::default(), first: Arc::default() }
     }
 
     /// Only the first call counts, so that a new list of endpoints cannot take a plain token elsewhere.

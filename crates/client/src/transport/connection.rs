@@ -27,7 +27,7 @@ pub struct Connection {
 impl Connection {
     pub fn new(endpoint: Arc<Endpoint>, access: &Access) -> Self {
         let url = &endpoint.url;
-        let api = match access.options.check_certificates() {
+        let api = match access.certificates.check() {
             Err(why) => Err(format!("cannot use the file of certificates: {why}")),
             Ok(()) => prepare(&endpoint, access).map_err(|why| {
                 format!("cannot use `{url}`: {why}; write http://host:port or https://host:port")
@@ -106,7 +106,7 @@ fn tls_for(endpoint: &Endpoint, access: &Access) -> ClientTlsConfig {
             accepted.add_parsable_certificates(certificates.iter().map(|each| each.der[..].into()));
             tls.trust_anchors(accepted.roots)
         }
-        None => match access.options.certificates_for(&endpoint.url) {
+        None => match access.certificates.for_endpoint(&endpoint.url) {
             Some(pem) => tls.ca_certificate(Certificate::from_pem(pem)),
             None => tls.with_native_roots(),
         },
@@ -118,13 +118,19 @@ fn prepare(endpoint: &Endpoint, access: &Access) -> Result<Api, Box<dyn std::err
     if endpoint.listed.is_none() {
         check_url(url)?;
     }
-    let target = Channel::from_shared(url.to_owned())?
+    let (mut target, mut tls) = (Channel::from_shared(url.to_owned())?, None);
+    let named = target.uri().clone();
+    if let (Some(address), Some(scheme)) = (access.routes.get(url), named.scheme_str()) {
+        target = Channel::from_shared(format!("{scheme}://{address}"))?.origin(named.clone());
+        tls = named.host().map(|host| tls_for(endpoint, access).domain_name(host));
+    }
+    let target = target
         .connect_timeout(limits::CONNECT_TIMEOUT)
         .http2_keep_alive_interval(limits::KEEP_ALIVE)
         .keep_alive_timeout(limits::KEEP_ALIVE);
     let target = match target.uri().scheme_str() {
         Some("http") => target,
-        Some("https") => target.tls_config(tls_for(endpoint, access))?,
+        Some("https") => target.tls_config(tls.unwrap_or_else(|| tls_for(endpoint, access)))?,
         _ => return Err("it has no known scheme".into()),
     };
     let token = match &endpoint.listed {
@@ -145,4 +151,26 @@ async fn a_name_with_an_underscore_gets_a_channel_with_and_without_tls() {
         let channel = prepare(&Endpoint::new(url.into()), &Access::new(Default::default()));
         assert_eq!(channel.err().map(|error| error.to_string()), None, "{url}");
     }
+}
+
+/// L1101. Each connection used to parse the whole file twice.
+#[tokio::test]
+async fn connecting_to_a_thousand_endpoints_costs_far_less_than_parsing_their_certificates_for_each() {
+    use std::time::Instant;
+
+    use crate::Options;
+
+    let urls = Vec::from_iter((1..=1000).map(|port| format!("https://bank:{port}")));
+    let body = format!("{}\n", "A".repeat(64)).repeat(20);
+    let pem = format!("-----BEGIN CERTIFICATE-----\n{body}-----END CERTIFICATE-----\n");
+    let file: String = urls.iter().map(|url| Options::label_certificates(url, &pem)).collect();
+    let options = Options { token: None, ca_pem: Some(file.into()) };
+
+    let began = Instant::now();
+    assert_eq!(options.check_certificates(), Ok(()));
+    let (one_parse, access) = (began.elapsed(), Access::new(options));
+    for url in urls {
+        assert!(Connection::new(Arc::new(Endpoint::new(url)), &access).api().is_ok());
+    }
+    assert!(began.elapsed() < 400 * one_parse, "{:?}, and {one_parse:?} for one parse", began.elapsed());
 }

@@ -1,7 +1,7 @@
 //! What a kind of call must provide to be carried on a stream of batches.
 
 use epochal_api::Credit;
-use epochal_protocol::{Position, RequestId};
+use epochal_protocol::{Position, Request};
 use futures_util::Stream;
 use tonic::{Response, Status, Streaming};
 
@@ -10,10 +10,6 @@ use super::auth::Api;
 use super::connection::Connection;
 use crate::policy::{Kind, Tag};
 use crate::trust::verifier::Verifier;
-
-/// Calls with the same key are the same call. It is a request's id and the end of its signature, so that a void does
-/// not wait for the request that it races.
-pub type Key = (RequestId, [u8; 16]);
 
 /// One call.
 ///
@@ -30,7 +26,8 @@ pub trait Method: Clone + Send + Sync + 'static {
     /// What the caller gets.
     type Answer: Clone + Send + Sync;
 
-    fn key(&self) -> Option<Key>;
+    /// The request that it submits, if any. Calls with the same bytes are the same call.
+    fn request(&self) -> Option<&Request>;
 
     /// What it takes of a stream's credit.
     fn cost(&self) -> u32;

@@ -23,4 +23,5 @@ pub mod reads;
 pub mod rejections;
 mod stream;
 pub mod submissions;
+mod twins;
 pub mod unary;

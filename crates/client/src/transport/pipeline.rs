@@ -4,8 +4,7 @@
 //! takes the lock and carries out the actions that follow. Calls that begin together share one turn at that lock, one
 //! deadline and one inbox, so a single call is only the smallest case.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -21,16 +20,14 @@ use super::callers::{Caller, Callers, Inbox, Outcomes};
 use super::clock;
 use super::diagnosis::{Delay, Diagnosis, Failure};
 use super::endpoint::Endpoint;
-use super::method::{Key, Method, Replies, Reply};
+use super::method::{Method, Replies, Reply};
 use super::pool::Pool;
 use super::rejections::Rejections;
 use super::stream::{LaneStream, Report};
+use super::twins::Twins;
 use crate::Error;
 use crate::policy::{Action, ByTag, Gauges, Health, Policy, Tag, Validator};
 use crate::trust::verifier::Verifier;
-
-/// A table of this size is not worth shrinking once a backlog has cleared.
-const SMALL_TABLE: usize = 1024;
 
 /// Where a call goes first.
 #[derive(Clone, Copy, PartialEq)]
@@ -50,7 +47,7 @@ struct State<M: Method> {
     policy: Policy<Arc<Target>>,
     has_endpoints: bool,
     calls: ByTag<Call<M>>,
-    by_key: HashMap<Key, Tag, foldhash::fast::RandomState>,
+    twins: Twins,
     /// The groups of several calls, by their expiry. The caller of one may be busy with an outcome when its deadline passes.
     lists: BTreeMap<(Instant, usize), Group<M::Answer>>,
     lanes: Vec<Lane<M>>,
@@ -175,7 +172,7 @@ impl<M: Method> Pipeline<M> {
             policy: Policy::new(M::KIND, verifier.network.progress(), clock::seed()),
             has_endpoints: false,
             calls: ByTag::default(),
-            by_key: HashMap::default(),
+            twins: Twins::default(),
             lists: BTreeMap::new(),
             lanes: Vec::new(),
             lanes_opened: 0,
@@ -330,14 +327,15 @@ impl<M: Method> Pipeline<M> {
 
 impl<M: Method> State<M> {
     fn queue(&mut self, now: Time, call: M, caller: Caller<M::Answer>) -> Tag {
-        let place = call.key().map(|key| self.by_key.entry(key));
-        if let Some(Entry::Occupied(known)) = place {
-            self.calls.get_mut(*known.get()).expect("a key leads to a call").callers.join(caller);
-            return *known.get();
+        if let Some(twin) =
+            call.request().and_then(|it| self.twins.find(it, |tag| self.calls[tag].call.request()))
+        {
+            self.calls.get_mut(twin).expect("it was just found").callers.join(caller);
+            return twin;
         }
         let tag = self.policy.push(now, call.cost());
-        if let Some(place) = place {
-            place.insert_entry(tag);
+        if let Some(request) = call.request() {
+            self.twins.insert(request.id(), tag);
         }
         let (callers, diagnosis) = (Callers::new(caller), Diagnosis::default());
         self.calls.push(tag, Call { call, callers, was_sent: false, was_held_back: false, diagnosis });
@@ -442,11 +440,8 @@ impl<M: Method> State<M> {
     fn remove(&mut self, tag: Tag) -> Option<Call<M>> {
         self.policy.cancel(tag);
         let call = self.calls.remove(tag)?;
-        if let Some(key) = call.call.key() {
-            self.by_key.remove(&key);
-            if self.by_key.capacity() > 16 * self.by_key.len() + SMALL_TABLE {
-                self.by_key.shrink_to(4 * self.by_key.len());
-            }
+        if let Some(request) = call.call.request() {
+            self.twins.remove(request.id(), tag);
         }
         Some(call)
     }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::access::{Access, Options};
+use super::access::{Access, Options, Routes};
 use super::connection::Connection;
 use super::endpoint::Endpoint;
 use crate::limits;
@@ -34,8 +34,10 @@ struct State {
 }
 
 impl Pool {
-    pub fn new(options: Options) -> Self {
-        Self { access: Access::new(options), order: RandomState::new(), state: Mutex::default() }
+    pub fn new(options: Options, routes: Routes) -> Self {
+        let mut access = Access::new(options);
+        access.routes = routes;
+        Self { access, order: RandomState::new(), state: Mutex::default() }
     }
 
     /// A pool of one of these endpoints, which shares its connection.
@@ -129,7 +131,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_connection_left_by_a_failover_is_closed_unless_a_call_waits_on_it() {
-        let pool = Pool::new(Options::default());
+        let pool = Pool::new(Options::default(), Routes::default());
         let endpoint = |port| Arc::new(Endpoint::new(format!("http://127.0.0.1:{port}")));
         pool.set_endpoints((1..=3).map(endpoint).collect());
         let connect = |nth: usize| pool.connection(&pool.endpoints()[nth]);

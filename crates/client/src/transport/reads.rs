@@ -16,7 +16,7 @@ use tonic::{Response, Status, Streaming};
 use super::attempt::AttemptError;
 use super::auth::Api;
 use super::connection::Connection;
-use super::method::{Key, Method, Replies, Reply};
+use super::method::{Method, Replies, Reply};
 use crate::VerifiedBalance;
 use crate::policy::{Kind, Tag};
 use crate::trust::verifier::Verifier;
@@ -63,7 +63,7 @@ impl Method for Read {
     type Evidence = (Balance, LedgerHead, Vec<u32>, Arc<SharedLeaves>);
     type Answer = (VerifiedBalance, CommitProof);
 
-    fn key(&self) -> Option<Key> {
+    fn request(&self) -> Option<&epochal_protocol::Request> {
         None
     }
 

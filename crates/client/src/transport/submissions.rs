@@ -10,7 +10,7 @@ use tonic::{Response, Status, Streaming};
 use super::attempt::AttemptError;
 use super::auth::Api;
 use super::connection::Connection;
-use super::method::{Key, Method, Replies, Reply};
+use super::method::{Method, Replies, Reply};
 use crate::VerifiedReceipt;
 use crate::policy::{Kind, Tag};
 use crate::trust::verifier::Verifier;
@@ -33,8 +33,8 @@ impl Method for Submission {
     type Evidence = (Arc<Run>, usize);
     type Answer = VerifiedReceipt;
 
-    fn key(&self) -> Option<Key> {
-        Some((self.request.id(), *self.request.bytes().last_chunk().expect("it is signed")))
+    fn request(&self) -> Option<&Request> {
+        Some(&self.request)
     }
 
     fn cost(&self) -> u32 {

@@ -1,4 +1,4 @@
-//! Where the members' nodes are, by the latest directory that was proved. `docs/formats.md` has the rules.
+//! Where the members' nodes are, by the latest directory that was proved. `docs/reference/verifying.md` has the rules.
 //!
 //! A member can list any address. So a listing speaks only for its own member: it never replaces an endpoint that the client
 //! was given, nor another member's, and the token that goes there is good only at that member's nodes.
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use crate::transport::access::Options;
+use crate::transport::access::{Certificates, Options};
 use crate::transport::endpoint::{Endpoint, Listed};
 use crate::trust::owners::Owners;
 use crate::trust::side_files::{replace, short_digest};
@@ -69,6 +69,7 @@ pub struct AddressBook {
     /// Those endpoints.
     given: Vec<Arc<Endpoint>>,
     pub options: Arc<Options>,
+    certificates: Certificates,
     /// Whether they call endpoints that they were not given. If not, the book only says which of their own are whose.
     pub follows: bool,
     state: Mutex<State>,
@@ -95,7 +96,8 @@ fn is_plain(url: &str) -> bool {
 
 impl AddressBook {
     pub fn new(network: NetworkId, given: Vec<Arc<Endpoint>>, options: Arc<Options>, follows: bool) -> Self {
-        Self { network, given, options, follows, state: Mutex::default() }
+        let certificates = Certificates::of(&options);
+        Self { network, given, options, certificates, follows, state: Mutex::default() }
     }
 
     pub fn subscribe(&self, subscriber: &Arc<dyn Subscriber>) {
@@ -217,7 +219,7 @@ impl AddressBook {
 
     fn is_same(&self, given: &str, listed: &ApiEndpoint) -> bool {
         let has_same_certificates = || {
-            let pem = self.options.certificates_for(given).unwrap_or_default();
+            let pem = self.certificates.for_endpoint(given).unwrap_or_default();
             let accepted = CertificateDer::pem_slice_iter(pem.as_bytes()).flatten();
             accepted.map(|der| der.to_vec()).eq(listed.certificates.iter().map(|each| &each.der[..]))
         };

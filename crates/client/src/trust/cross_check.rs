@@ -16,7 +16,12 @@ use crate::{Network, Rejection, limits};
 
 /// Asks one endpoint in a poll. Trust has taken its checkpoints by the time that this returns.
 pub async fn ask(network: &Network, connection: &Connection) -> Answer {
-    match compare(network, connection).await {
+    let began = clock::now();
+    let compared = compare(network, connection).await;
+    if compared.is_ok() {
+        connection.endpoint.health().on_polled(clock::now() - began);
+    }
+    match compared {
         Ok(true) => Answer::Vouches,
         Ok(false) => Answer::Unsure,
         Err(AttemptError::Rejected(Rejection::Token, _)) => Answer::Rejects,

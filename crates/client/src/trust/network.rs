@@ -2,6 +2,7 @@
 //! have learned of each validator.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
@@ -21,7 +22,7 @@ use tokio::time::timeout;
 
 use super::discovery;
 use crate::policy::Progress;
-use crate::transport::access::{Access, Options};
+use crate::transport::access::{Access, Options, Routes};
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
@@ -35,7 +36,15 @@ use crate::{Error, Stage, limits};
 ///
 /// It is cheap to clone. Any number of [`Client`](crate::Client)s may share one.
 #[derive(Clone)]
-pub struct Network(Arc<Shared>);
+pub struct Network(Arc<Shared>, Arc<Vantage>);
+
+/// How validators look from one place.
+#[derive(Default)]
+struct Vantage {
+    routes: Routes,
+    endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
+    progress: Arc<Progress>,
+}
 
 struct Shared {
     state: RwLock<TrustState>,
@@ -47,8 +56,6 @@ struct Shared {
     is_saving_conflict: AtomicBool,
     moved: Notify,
     listener: OnceLock<Listener>,
-    endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
-    progress: Arc<Progress>,
     ancestors: Mutex<BTreeMap<Epoch, Ancestor>>,
     polls: Mutex<Vec<Weak<CheckpointPoller>>>,
 }
@@ -73,7 +80,7 @@ type Verdict = Arc<SetOnce<Result<LedgerHead, TrustError>>>;
 impl Network {
     /// Starts from a light client that is already trusted, such as one [loaded](crate::trust_file::load) from a file.
     pub fn new(light_client: LightClient) -> Self {
-        Self(Arc::new(Shared {
+        let shared = Shared {
             sound_until: light_client.sound_until().0.into(),
             state: RwLock::new(TrustState {
                 light_client: Arc::new(light_client),
@@ -83,11 +90,22 @@ impl Network {
             is_saving_conflict: false.into(),
             moved: Notify::new(),
             listener: OnceLock::new(),
-            endpoints: Mutex::default(),
-            progress: Arc::default(),
             ancestors: Mutex::default(),
             polls: Mutex::default(),
-        }))
+        };
+        Self(Arc::new(shared), Arc::default())
+    }
+
+    /// The same trust, for clients that reach validators by another way, such as a tunnel. For an endpoint whose URL is a key of
+    /// `routes` they dial that address instead. Tokens and certificates are still those of the URL.
+    ///
+    /// They learn for themselves how quick and how sound each validator is, since that depends on the way.
+    pub fn routed(&self, routes: BTreeMap<String, SocketAddr>) -> Self {
+        Self(self.0.clone(), Arc::new(Vantage { routes: routes.into(), ..Vantage::default() }))
+    }
+
+    pub(crate) fn routes(&self) -> Routes {
+        self.1.routes.clone()
     }
 
     /// Starts from the digest of a checkpoint, which must come from a source that you trust. The checkpoint
@@ -188,7 +206,7 @@ impl Network {
     }
 
     pub(crate) fn progress(&self) -> Arc<Progress> {
-        self.0.progress.clone()
+        self.1.progress.clone()
     }
 
     pub(crate) fn ancestors(&self) -> MutexGuard<'_, BTreeMap<Epoch, Ancestor>> {
@@ -221,7 +239,7 @@ impl Network {
     }
 
     pub(crate) fn endpoint(&self, url: String) -> Arc<Endpoint> {
-        let mut endpoints = self.0.endpoints.lock();
+        let mut endpoints = self.1.endpoints.lock();
         endpoints.entry(url).or_insert_with_key(|url| Arc::new(Endpoint::new(url.clone()))).clone()
     }
 
@@ -377,7 +395,7 @@ impl Network {
     fn keep_saving(&self) {
         let network = Arc::downgrade(&self.0);
         _ = std::thread::Builder::new().spawn(move || {
-            while network.upgrade().is_some_and(|shared| !Self(shared).tell_listener()) {
+            while network.upgrade().is_some_and(|shared| !Self(shared, Arc::default()).tell_listener()) {
                 std::thread::sleep(limits::SAVE_RETRY);
             }
         });

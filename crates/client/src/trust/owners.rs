@@ -1,6 +1,6 @@
 //! Whose node each of a client's own endpoints says that it is.
 //!
-//! That must be remembered from when the endpoint was up, since forgers act while it is cut off. `docs/formats.md` has the
+//! That must be remembered from when the endpoint was up, since forgers act while it is cut off. `docs/reference/verifying.md` has the
 //! file, and `spec/handover/src/vouching.rs` the reasons.
 
 use std::collections::BTreeMap;

@@ -90,6 +90,14 @@ fn half_of_the_profile_is_enough_and_so_is_one_of_it_with_a_quorum() {
 }
 
 #[test]
+fn a_client_that_may_ask_only_its_profile_does_not_blame_the_committee() {
+    let mut scene = Scene::with_profile(&[0, 1]);
+    scene.witnesses.committee.others.clear();
+    scene.witnesses.committee.seats[2..].iter_mut().for_each(|(_, listed)| listed.clear());
+    assert_eq!(scene.judge(&[0]), Err(NoQuorum::OnlyTheProfile(23)));
+}
+
+#[test]
 fn a_quorum_vouches_only_until_its_epoch_is_overdue() {
     let mut scene = Scene::with_profile(&[0, 4]);
     scene.witnesses.now = START + DAY + (OVERRUN[1] - Duration::from_secs(1));

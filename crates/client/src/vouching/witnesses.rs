@@ -1,4 +1,4 @@
-//! Whose word is enough. `docs/formats.md` states the rule for other SDKs.
+//! Whose word is enough. `docs/reference/verifying.md` states the rule for other SDKs.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -78,6 +78,8 @@ pub enum NoQuorum {
     Overdue,
     /// Only this percentage of the stake vouches.
     Stake(u8),
+    /// The same, and the client may call no endpoint of some seats, nor any beyond its profile.
+    OnlyTheProfile(u8),
     /// A quorum does, but none of the profile's endpoints.
     NoneOfTheProfile,
 }
@@ -144,9 +146,13 @@ impl<V: Validator> Witnesses<V> {
         if vouching >= enough_of(endpoints) {
             return Ok(Way::Profile);
         }
+        let percent = (100 * weight.stake / weight.total.max(1)) as u8;
+        let VouchedCommittee { seats, others, .. } = &self.committee;
+        let is_confined = others.is_empty() && seats.iter().any(|(_, listed)| listed.is_empty());
         let no_quorum = match self.why_no_quorum_can() {
             Some(why) => why,
-            None if !weight.is_quorum() => NoQuorum::Stake((100 * weight.stake / weight.total.max(1)) as u8),
+            None if !weight.is_quorum() && is_confined => NoQuorum::OnlyTheProfile(percent),
+            None if !weight.is_quorum() => NoQuorum::Stake(percent),
             None if !self.profile.iter().any(|own| set.has(own)) => NoQuorum::NoneOfTheProfile,
             None => return Ok(Way::Quorum),
         };
@@ -184,6 +190,11 @@ impl fmt::Display for Shortfall {
             NoQuorum::Unknown => f.write_str("this client has yet to learn where the committee is"),
             NoQuorum::Overdue => f.write_str("the last committee that this client knows may have retired"),
             NoQuorum::Stake(percent) => write!(f, "only {percent}% of the stake vouches at listed endpoints"),
+            NoQuorum::OnlyTheProfile(percent) => write!(
+                f,
+                "only {percent}% of the stake vouches, and this client asks no other bank. It was given \
+                 `--endpoint` or `follow_committee = false`, or the others list no endpoint"
+            ),
             NoQuorum::NoneOfTheProfile => f.write_str("one of the profile's endpoints must vouch with it"),
         }
     }

@@ -47,7 +47,8 @@ fn state(position: Position, listings: &[MemberListing]) -> ([LeafProof; 4], Has
     header.leaf[52..60].copy_from_slice(&EPOCH_SECONDS.to_le_bytes());
     // The protocol version follows the third table, which is empty, and the rules.
     header.leaf[168..172].copy_from_slice(&u32::from(epochal_protocol::TAGS_FROM_VERSION).to_le_bytes());
-    directory.leaf[LEAF_BYTES - 32..].copy_from_slice(&directory_digest(None, &digests(listings), &[]).0);
+    directory.leaf[LEAF_BYTES - 32..]
+        .copy_from_slice(&directory_digest(None, &digests(listings), &[], None).0);
     let top =
         |proof: &LeafProof, levels| climb(Domain::STATE_LEAF.hash(&*proof.leaf), 0, &proof.path[..levels]);
     (header.path[0], windows.path[0]) = (top(&windows, 0), top(&header, 0));
@@ -214,7 +215,7 @@ impl History {
         let [_, _, leaf, _] = state(self.position(), &self.listings).0;
         let (listings, commit_proof) = (self.listings.clone(), self.commit_proof.clone());
         DirectoryPage {
-            removed: Vec::new(),
+            annex: Default::default(),
             overseer: None,
             digests: digests(&listings),
             first: MemberId(0),

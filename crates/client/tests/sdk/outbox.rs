@@ -3,12 +3,14 @@
 use std::fs;
 use std::mem::MaybeUninit;
 use std::path::Path;
+use std::time::Duration;
 
-use epochal_client::{Error, Outbox, OutboxError};
+use epochal_client::{Client, Error, Outbox, OutboxError};
 use epochal_protocol::{ClientId, Operation, Request, SecretKey, Sender, Time};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
 use crate::history::NETWORK;
+use crate::validator::Conduct;
 use crate::{DEADLINE, Scene};
 
 fn opening() -> Operation {
@@ -65,18 +67,35 @@ async fn the_folder_is_synced_before_a_stored_request_is_given_out() {
     while events.next().expect("the folder was never opened").file_name().is_some() {}
 }
 
-/// Another caller with the same key may go on to pay, so nobody may be told to sign again.
-#[tokio::test]
-async fn a_key_that_loses_every_race_is_not_said_to_have_failed() {
-    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
-    let ((outbox, _), client) = (stored(&scene, folder.path(), None).await, scene.client(0));
+/// An outbox whose key `a` must lose twenty races before it can win one.
+async fn overtaken(scene: &Scene, folder: &Path) -> (Outbox, Client) {
+    let ((outbox, _), client) = (stored(scene, folder, None).await, scene.client(0));
     let other = Operation::OpenAccount { currency: "USD".parse().unwrap() };
     for _ in 0..20 {
         client.submit(&scene.signer.sign(&other).unwrap(), DEADLINE).await.unwrap();
     }
-    let first = outbox.submit(&client, "a", &opening(), None, DEADLINE).await;
+    (outbox, client)
+}
+
+/// Another caller with the same key may go on to pay, so nobody may be told to sign again.
+#[tokio::test]
+async fn a_key_that_loses_every_race_is_not_said_to_have_failed() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let (outbox, client) = overtaken(&scene, folder.path()).await;
+    // Sixteen races then outlast the timeout.
+    scene.validators[0].behave(Conduct::GivesSequencesAfter(150));
+    let first = outbox.submit(&client, "a", &opening(), None, Duration::from_secs(2)).await;
     outbox.submit(&client, "a", &opening(), None, DEADLINE).await.unwrap();
     assert!(matches!(first, Err(OutboxError::Call(Error::Unknown { .. }))), "{first:?}");
+}
+
+/// S905.
+#[tokio::test]
+async fn a_key_goes_on_racing_until_its_timeout() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let (outbox, client) = overtaken(&scene, folder.path()).await;
+    let paid = outbox.submit(&client, "a", &opening(), None, DEADLINE).await.unwrap();
+    assert_eq!(paid.request().id().sequence.0, 20);
 }
 
 #[tokio::test]

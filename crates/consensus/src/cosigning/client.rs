@@ -27,7 +27,8 @@ pub enum Session {
 /// A signature that has not been released, and the message that the cosigner's half must sign too.
 #[derive(Debug)]
 pub(crate) struct Draft {
-    pub signed: Signed,
+    /// There is none if the save only opens a term.
+    pub signed: Option<Signed>,
     pub message: Option<BlsMessage>,
     /// The term that its save opens, in which proposals then need only a fence.
     pub term: Option<Fence>,
@@ -192,7 +193,7 @@ impl Client {
     pub fn push(&mut self, draft: Draft) {
         // A timeout is signed again and again for as long as its view lasts.
         let is_same = |queued: &Draft| match (&queued.signed, &draft.signed) {
-            (Signed::Timeout(queued), Signed::Timeout(new)) => queued == new,
+            (Some(Signed::Timeout(queued)), Some(Signed::Timeout(new))) => queued == new,
             _ => false,
         };
         if !self.queued.iter().any(is_same) {
@@ -283,7 +284,7 @@ impl Client {
         };
         let sealed = self.pairing.as_ref().expect("it has answered").seal(&record);
         let save = Save { follows, stamp: record.stamp, record: sealed, batch, erase };
-        let vouches_for_log = drafts.iter().any(|draft| draft.signed.vouches_for_log());
+        let vouches_for_log = drafts.iter().flat_map(|draft| &draft.signed).any(Signed::vouches_for_log);
         let asked = Asked::new(Request::Save(Box::new(save)));
         self.saving =
             Some(Saving { asked, record, drafts, sent_after, over_after: pledges.next, shares: None });
@@ -388,15 +389,16 @@ impl Client {
         }
         // The halves are not verified here, which would take a pairing for each vote. A false one only spoils this seat's.
         let mut shares = shares.into_iter().flatten();
-        let complete = |mut draft: Draft| {
+        let complete = |draft: Draft| {
+            let mut signed = draft.signed?;
             if let Signed::Vote(Vote { share, .. })
             | Signed::Timeout(Timeout { share: Some(share), .. })
-            | Signed::Checkpoint { share, .. } = &mut draft.signed
+            | Signed::Checkpoint { share, .. } = &mut signed
                 && let Some(half) = shares.next()
             {
                 *share = share.plus(&half)?;
             }
-            Some(draft.signed)
+            Some(signed)
         };
         Some(Outcome::Released(drafts.into_iter().filter_map(complete).collect()))
     }

@@ -162,7 +162,7 @@ impl Safety {
         })
     }
 
-    /// An earlier life has signed the checkpoint that began this epoch, and may have proposed in its first view with no record.
+    /// An earlier life has recorded the close that began this epoch, and may have proposed in its first view with no record.
     pub(super) fn give_up_first_view(&mut self) {
         if let Some(Fence { view, .. }) = self.term_after(&self.checkpoint().checkpoint) {
             self.last_signed.proposal = Some(Rank { view, height: Height(u64::MAX) });
@@ -214,7 +214,7 @@ impl Safety {
 
     /// Queues a signature by `key`, of which the record must already know.
     pub(super) fn draft(&mut self, key: VotingKey, signed: Signed, message: Option<BlsMessage>) {
-        self.draft_opening(key, Draft { signed, message, term: None });
+        self.draft_opening(key, Draft { signed: Some(signed), message, term: None });
     }
 
     /// The same for one that may open a term.

@@ -8,9 +8,9 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use epochal_protocol::{
-    BareTimeout, BlockRef, BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee,
-    Endorsement, Epoch, Hash, Header, Height, MemberId, Proposal, PublicKey, Qc, Rank, SeatIndex, StandIn,
-    Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
+    BareTimeout, BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Endorsement,
+    Epoch, Hash, Header, Height, MemberId, Proposal, PublicKey, Qc, Rank, Seat, SeatIndex, StandIn, Tc,
+    Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
 };
 
 use self::clearance::{Clearance, Settled};
@@ -38,7 +38,7 @@ pub enum SafetyError {
     /// The block's justify outranks every QC that was verified here, or certifies no ancestor of the block.
     #[error("the justify is unverified, or certifies no ancestor")]
     StrayJustify,
-    /// The block does not extend this validator's last vote in the view, or that vote was for a `last` block.
+    /// The block neither extends this validator's last vote in the view nor has a justify as high, or that vote was for a `last` block.
     #[error("not a descendant of the last vote, or that vote ended the term")]
     ForsakesLastVote,
     /// The view's first block on this branch breaks rule 2, so the branch could bypass a committed block.
@@ -76,11 +76,9 @@ pub struct Safety {
     last_signed: LastSigned,
     /// QCs up to this rank must not be confirmed, because one was, or may have been before a restart.
     confirmed: Rank,
-    /// The block of the last vote, once that has been seen to commit.
-    committed_vote: Option<BlockRef>,
     /// The key whose signatures `last_signed` covers, once it has signed in this epoch.
     signer: Option<VotingKey>,
-    /// Whether an earlier session had signed the checkpoint that ends the epoch.
+    /// Whether an earlier session had recorded the close of this epoch, and so may have opened the next one's first term.
     has_inherited_close: bool,
     /// Whether this session has signed the checkpoint that ends the epoch.
     has_signed_checkpoint: bool,
@@ -209,7 +207,6 @@ impl Safety {
             floor: None,
             last_signed,
             confirmed: Rank::default(),
-            committed_vote: None,
             signer: None,
             has_inherited_close: false,
             has_signed_checkpoint: false,
@@ -255,16 +252,6 @@ impl Safety {
         }
     }
 
-    /// This `block` is committed, and is about to become the root. If the last vote was for an ancestor, then all later roots
-    /// descend from that, which the tree will soon be too short to show.
-    pub fn observe_commit(&mut self, block_tree: &BlockTree, block: BlockRef) {
-        if let Some(voted) = self.last_vote().map(|vote_data| vote_data.block)
-            && (voted == block || block_tree.descends(block, voted))
-        {
-            self.committed_vote = Some(voted);
-        }
-    }
-
     /// Votes for a block, if rules 1 and 2 allow it. By rule 3, the vote also commits the justified block if
     /// that is of the same view.
     pub fn vote(&mut self, block_tree: &BlockTree, node: &BlockNode) -> Result<(), SafetyError> {
@@ -274,11 +261,8 @@ impl Safety {
         unless(header.justify.rank() <= self.high_qc.rank(), SafetyError::StrayJustify)?;
         unless(block_tree.descends(node.at, justified), SafetyError::StrayJustify)?;
         if let Some(before) = self.last_vote() {
-            let root = block_tree.root();
-            let is_under_root =
-                self.committed_vote == Some(before.block) && before.block.height <= root.height;
-            let follows = block_tree.descends(node.at, before.block)
-                || (is_under_root && block_tree.descends(node.at, root));
+            let follows =
+                header.justify.rank() >= before.rank() || block_tree.descends(node.at, before.block);
             unless(!before.last && follows, SafetyError::ForsakesLastVote)?;
         }
         unless(self.starts_properly(block_tree, node), SafetyError::ImproperStart)?;
@@ -354,7 +338,7 @@ impl Safety {
                 let term = Some(Fence::of(&proposal.header));
                 self.draft_opening(
                     key.public(),
-                    Draft { signed: Signed::Proposal(proposal), message: None, term },
+                    Draft { signed: Some(Signed::Proposal(proposal)), message: None, term },
                 )
             }
             Some(_) => self.client.fence(proposal),
@@ -389,7 +373,25 @@ impl Safety {
         (self.last_signed.checkpoint, self.has_signed_checkpoint) = (Some(digest), true);
         let signed = Signed::Checkpoint { epoch, digest, share: key.share(&message) };
         let term = self.term_after(checkpoint).filter(|_| !self.has_inherited_close);
-        self.draft_opening(key.public(), Draft { signed, message: Some(message), term });
+        self.draft_opening(key.public(), Draft { signed: Some(signed), message: Some(message), term });
+        Ok(())
+    }
+
+    /// A newcomer signs no checkpoint. If it leads the first view after this one, it opens that term with a save that
+    /// releases nothing. The caller must have seen the closing entry committed.
+    pub fn open_first_term(&mut self, checkpoint: &Checkpoint) -> Result<(), SafetyError> {
+        unless(checkpoint.epoch() == self.committee.epoch(), SafetyError::OtherView)?;
+        unless(self.session() == Session::Open, SafetyError::NoSession)?;
+        // The save names the next epoch's key as the signer, so the record must be of no use to a key of this one.
+        let is_ours =
+            |seat: &Seat| seat.node_key == self.node_key || self.keyring.secret(&seat.voting_key).is_some();
+        let is_blank = self.signer.is_none() && !self.has_inherited_close;
+        unless(is_blank && !self.committee.seats().iter().any(is_ours), SafetyError::AlreadySigned)?;
+        let term = self.term_after(checkpoint).ok_or(SafetyError::NoKey)?;
+        let key = checkpoint.next_leader(term.view).expect("this node holds its key").voting_key;
+        unless(!self.is_barred(key), SafetyError::NoKey)?;
+        self.last_signed.checkpoint = Some(LastSigned::UNSIGNED_CLOSE);
+        self.draft_opening(key, Draft { signed: None, message: None, term: Some(term) });
         Ok(())
     }
 
@@ -466,7 +468,12 @@ impl Safety {
 
     /// The digest of the checkpoint that this validator has signed to end this epoch, if it has.
     pub fn signed_checkpoint(&self) -> Option<Hash> {
-        self.last_signed.checkpoint
+        self.last_signed.signed_checkpoint()
+    }
+
+    /// Whether the record allows for a term that was opened ahead, so that a new life gives up the next epoch's first view.
+    pub fn has_recorded_close(&self) -> bool {
+        self.last_signed.checkpoint.is_some()
     }
 
     /// Whether this node holds a voting key that sits, or that the next checkpoint could seat.

@@ -1,4 +1,4 @@
-//! An epoch's first leader opens its term with its signature on the checkpoint.
+//! An epoch's first leader opens its term ahead: with its signature on the checkpoint or, as a newcomer, with none.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use epochal_consensus::cosigning::Request;
 use epochal_consensus::{BlockTree, SafetyError, Signed};
 use epochal_protocol::{CertifiedCheckpoint, Header, Stake};
 
-use crate::stage::{Stage, checkpoint};
+use crate::stage::{Stage, checkpoint, node_key, secret};
 
 /// A validator that has signed a checkpoint by which it leads the first view, under this protocol version.
 fn closing(version: u32) -> (Stage, CertifiedCheckpoint) {
@@ -69,4 +69,73 @@ fn a_leader_that_restarts_after_signing_the_checkpoint_gives_up_the_first_view()
         assert_eq!(stage.safety.propose(rival), Err(SafetyError::AlreadySigned));
         assert!(stage.safety.has_lost_term());
     }
+}
+
+/// A node with no seat that has seen a close by which it leads the first view, and has opened that term.
+fn newcomer() -> (Stage, CertifiedCheckpoint) {
+    let mut stage = Stage::new();
+    let mut unseating = checkpoint(1, secret(9).public());
+    unseating.checkpoint.next[0].node_key = node_key(9).public();
+    enter(&mut stage, &unseating);
+    let mut close = checkpoint(2, stage.answer(1, |_| ()));
+    (close.checkpoint.next_version, close.checkpoint.next[0].stake) = (4, Stake(1 << 40));
+    stage.safety.open_first_term(&close.checkpoint).unwrap();
+    assert!(stage.settle().is_empty());
+    (stage, close)
+}
+
+#[test]
+fn a_newcomers_first_proposal_waits_for_no_disk_and_it_has_signed_no_checkpoint() {
+    let (mut stage, close) = newcomer();
+    assert_eq!((stage.safety.signed_checkpoint(), stage.disk.1.signed_checkpoint()), (None, None));
+    assert_eq!(stage.safety.open_first_term(&close.checkpoint), Err(SafetyError::AlreadySigned));
+    let first = enter(&mut stage, &close);
+    assert!(is_released_at_once(&mut stage, first));
+    let block = stage.first_block(1);
+    stage.vote(block).unwrap();
+}
+
+#[test]
+fn a_newcomer_that_restarts_after_opening_its_term_gives_up_the_first_view_and_still_votes() {
+    #[derive(PartialEq)]
+    enum Disk {
+        FromBeforeTheTerm,
+        WithTheTerm,
+        InTheNextEpoch,
+    }
+    for disk in [Disk::FromBeforeTheTerm, Disk::WithTheTerm, Disk::InTheNextEpoch] {
+        let (mut stage, close) = newcomer();
+        let first = enter(&mut stage, &close);
+        assert!(is_released_at_once(&mut stage, first));
+        match disk {
+            Disk::FromBeforeTheTerm => stage.disk.1 = Stage::new().disk.1,
+            Disk::WithTheTerm => {}
+            Disk::InTheNextEpoch => {
+                let pledge = stage.safety.save();
+                stage.persist(pledge);
+            }
+        }
+        stage.restart();
+        let rival = if disk == Disk::InTheNextEpoch {
+            stage.header(1, stage.block_tree.root(), &stage.root())
+        } else {
+            assert_eq!(stage.safety.open_first_term(&close.checkpoint), Err(SafetyError::AlreadySigned));
+            enter(&mut stage, &close)
+        };
+        assert_eq!(stage.safety.propose(rival), Err(SafetyError::AlreadySigned));
+        assert!(stage.safety.has_lost_term());
+        let block = stage.first_block(1);
+        stage.vote(block).unwrap();
+    }
+}
+
+#[test]
+fn a_node_that_holds_a_seats_key_opens_no_term_without_signing() {
+    let mut stage = Stage::new();
+    let mut close = checkpoint(1, stage.answer(1, |_| ()));
+    (close.checkpoint.next_version, close.checkpoint.next[0].stake) = (4, Stake(1 << 40));
+    stage.safety.set_node_key(node_key(9).public());
+    assert_eq!(stage.safety.open_first_term(&close.checkpoint), Err(SafetyError::AlreadySigned));
+    stage.safety.set_node_key(node_key(0).public());
+    stage.safety.sign_checkpoint(&close.checkpoint).unwrap();
 }

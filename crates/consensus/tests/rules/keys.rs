@@ -3,7 +3,7 @@ use std::sync::Arc;
 use epochal_consensus::{Keyring, Safety, SafetyError, Signed};
 use epochal_protocol::*;
 
-use crate::stage::{Stage, checkpoint, node_key, resume, secret};
+use crate::stage::{Stage, checkpoint, node_key, persist, resume, secret};
 
 fn answer(stage: &mut Stage, seed: u64) -> VotingKey {
     stage.answer(seed, |_| ())
@@ -165,6 +165,17 @@ fn a_key_is_stored_as_the_release_before_stored_it_until_version_4() {
     let proposal_seed = &key.seed()[32..];
     assert!(stage.disk.0.encode().windows(32).all(|bytes| bytes != proposal_seed));
     assert_eq!(stored(&stage).public(), key.public());
+}
+
+/// M1105.
+#[test]
+fn the_key_that_signs_a_report_is_stored_masked_under_any_version() {
+    let Stage { safety, cosigner, disk, .. } = &mut split_under(3);
+    let (rng, exchange) =
+        (&mut rand::SeedableRng::seed_from_u64(2), |request: &_| cosigner.exchange(request));
+    let (standby, ..) = safety.stand_down(rng, exchange, |pledge| persist(disk, pledge)).unwrap();
+    let stored = Keyring::decode(&disk.0.encode()).unwrap();
+    assert!(stored.secrets().map(|secret| (secret.public(), secret.is_masked())).eq([(standby.key(), true)]));
 }
 
 #[test]

@@ -38,6 +38,7 @@ pub fn figures(payments: &[(Duration, Duration)], took: Duration) -> Value {
         "per_s": payments.len() as f64 / took.as_secs_f64(),
         "mean_ms": all.iter().sum::<f64>() / all.len() as f64,
         "p50_ms": percentile(&mut all, 50),
+        "max_ms": all.iter().copied().fold(0.0, f64::max),
         "p99_ms": windows.values_mut().map(|window| percentile(window, 99)).fold(0.0, f64::max),
     })
 }

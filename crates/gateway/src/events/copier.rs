@@ -19,14 +19,15 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::asking::keep_asking;
 use crate::events::event::Event;
 use crate::events::gaps::{self, Page};
-use crate::events::numbers;
 use crate::events::recent::Recent;
 use crate::events::stream::{Asked, Progress, Stream, gone_back};
 use crate::events::writer::Writer;
+use crate::events::{numbers, runs};
 use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
 use crate::metrics::Metrics;
 use crate::store::keys::{Lock, Table, Writes, count};
@@ -52,6 +53,8 @@ pub struct Copier {
     pub owners: BTreeSet<ClientId>,
     /// Accounts whose owners are to be followed too, once they are known.
     pub accounts: BTreeSet<AccountId>,
+    /// Changes when the callers gain accounts. It is read after each question to the endpoints, so the stream that has caught up has them.
+    pub gained: watch::Receiver<Caller>,
 }
 
 /// One client's feed, and what has been read of it but not stored.
@@ -176,7 +179,7 @@ impl Copier {
         loop {
             let (before, goal) = (*asked.borrow_and_update(), self.ledger.client().seen());
             let found = self.look_for_owners().await?;
-            if found.iter().any(|(_, owner)| !self.owners.contains(owner)) {
+            if self.has_gained() || found.iter().any(|(_, owner)| !self.owners.contains(owner)) {
                 return Ok(());
             }
             self.note_owners(found, goal);
@@ -251,6 +254,10 @@ impl Copier {
         last
     }
 
+    fn has_gained(&self) -> bool {
+        self.gained.has_changed().unwrap_or(false)
+    }
+
     /// The owners that the ledger now shows, of the accounts whose owners were unknown.
     async fn look_for_owners(&self) -> Result<Vec<(AccountId, ClientId)>, Error> {
         let found = try_join_all(self.accounts.iter().map(|&account| self.ledger.account(account))).await?;
@@ -315,6 +322,11 @@ impl Copier {
         sources: &mut Sources,
         stalled: &BTreeMap<ClientId, Error>,
     ) -> Result<Round, Error> {
+        if self.has_gained() {
+            let bank = self.gained.borrow_and_update().clone();
+            self.owners.extend(bank.clients());
+            self.accounts.extend(bank.accounts());
+        }
         let goal = self.ledger.client().seen();
         self.note_owners(self.look_for_owners().await?, goal);
         let owners = Vec::from_iter(self.owners.iter().copied().filter(|owner| !stalled.contains_key(owner)));
@@ -394,7 +406,7 @@ impl Copier {
                 writes.insert(key, Some(codec::encode(&source.from)));
             }
         }
-        events.iter().for_each(|event| event.write(&mut writes));
+        runs::write(events.iter().collect(), &mut writes);
         transaction.commit(writes).await?;
         sources.iter().for_each(|(&owner, source)| self.stream.has_reached(owner, source.from));
         self.stream.grown.send_replace(());

@@ -1,7 +1,9 @@
 //! An event's place in the stream.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{AccountId, Movement, NetworkId, Position, limits};
+use epochal_protocol::{AccountId, Movement, NetworkId, PaymentId, Position, limits};
 
 use crate::error::Error;
 
@@ -9,6 +11,9 @@ use crate::error::Error;
 const FIRST_PLACE: u64 = 1_000_000_000_000_000;
 /// Room for both sides of each movement of an entry.
 const PLACES_IN_ENTRY: u64 = 10_000;
+/// The places that may share a [row of the store](crate::events::runs).
+pub const STRETCH: u64 = 200;
+const _: () = assert!(PLACES_IN_ENTRY.is_multiple_of(STRETCH) && FIRST_PLACE.is_multiple_of(STRETCH));
 /// Callers get places as if the log began at a position below this, which follows from the network's id. As many entries again fit
 /// below 2^53.
 const MAX_SHIFT: u64 = 400_000_000_000;
@@ -24,12 +29,23 @@ pub struct Cursor(pub u64);
 impl Cursor {
     pub(crate) fn of(position: Position, movement: &Movement, account: AccountId) -> Self {
         let side = u64::from(movement.from != Some(account));
-        Self(Self::before(position).0 + 1 + 2 * u64::from(movement.index) + side)
+        Self(Self::before_line(PaymentId { position, index: movement.index }).0 + 1 + side)
+    }
+
+    /// The place just before the events of a movement.
+    pub(crate) fn before_line(line: PaymentId) -> Self {
+        Self(Self::before(line.position).0 + 2 * u64::from(line.index))
     }
 
     /// The place after all the events of earlier entries, and before those of this one.
     pub(crate) fn before(position: Position) -> Self {
         Self(FIRST_PLACE + position.0 * PLACES_IN_ENTRY)
+    }
+
+    /// Its [stretch](STRETCH), which has both sides of each of its movements. It must not be 0.
+    pub(crate) fn stretch(self) -> Range<Self> {
+        let last = self.0.next_multiple_of(STRETCH);
+        Self(last + 1 - STRETCH)..Self(last + 1)
     }
 
     /// What a caller is given. A network that is founded from an export counts its positions anew, and must take no older cursor.

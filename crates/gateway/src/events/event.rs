@@ -1,16 +1,16 @@
-//! One event, and its rows in the store.
+//! One event, and which events a reader wants.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{
     AccountId, ClientId, Currency, EncryptionKey, Entry, Hold, HoldId, Movement, MovementKind, PaymentId,
-    Position, Request, Time, codec,
+    Position, Reference, Request, Time,
 };
 use futures_util::{StreamExt, stream};
 
 use crate::error::Error;
 use crate::events::cursor::Cursor;
 use crate::ledger::Ledger;
-use crate::store::keys::{Key, Table, Writes};
+use crate::store::keys::{Key, Table};
 
 /// How many netted payments have their details read at once.
 const READS_AT_ONCE: usize = 8;
@@ -108,20 +108,9 @@ impl Event {
         sealed.into_iter().flat_map(|sealed| sealed.recipients).map(|recipient| recipient.key)
     }
 
-    /// Its row in the index by reference.
-    pub(crate) fn reference_key(&self) -> Option<Key> {
-        Some(Table::References.key(&[&self.movement.reference?.0, &self.cursor.0.to_be_bytes()]))
-    }
-
-    /// Adds it, and its rows in the indexes.
-    pub(crate) fn write(&self, writes: &mut Writes) {
-        let Self { cursor, account, movement, placed, .. } = self;
-        writes.insert(Table::Events.at(cursor.0), Some(codec::encode(self)));
-        writes.extend(self.reference_key().map(|key| (key, Some(codec::encode(cursor)))));
-        let Some(hold) = movement.hold else { return };
-        let open = OpenHold::key(hold, *account);
-        writes.insert(open, (movement.kind == MovementKind::Hold).then(|| codec::encode(self)));
-        writes.extend(placed.map(|terms| (Table::Holds.at(hold.0), Some(codec::encode(&terms)))));
+    /// Whether it is of a transfer that is no part of a hold.
+    pub(crate) fn is_plain_transfer(&self) -> bool {
+        self.movement.kind == MovementKind::Transfer && self.movement.hold.is_none()
     }
 }
 
@@ -149,6 +138,27 @@ impl OpenHold {
     /// Its row in the index of open holds.
     pub fn key(id: HoldId, account: AccountId) -> Key {
         Table::OpenHolds.key(&[&id.0.to_be_bytes(), &account.0.to_be_bytes()])
+    }
+}
+
+/// Which events a reader wants.
+#[derive(Clone, Copy)]
+pub enum Selection {
+    All,
+    /// Those with this reference.
+    Search(Reference),
+    /// The same, but [plain transfers](Event::is_plain_transfer) may be left out. That is far cheaper.
+    Dealings(Reference),
+}
+
+impl Selection {
+    pub fn fits(self, event: &Event) -> bool {
+        match self {
+            Self::All => true,
+            Self::Search(reference) | Self::Dealings(reference) => {
+                event.movement.reference == Some(reference)
+            }
+        }
     }
 }
 

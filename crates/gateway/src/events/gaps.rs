@@ -12,7 +12,7 @@ use epochal_protocol::{ClientId, NetworkId, Position, codec};
 use crate::error::Error;
 use crate::events::cursor::Cursor;
 use crate::ledger::{TIMEOUT, is_missing};
-use crate::store::keys::{Key, Table, Value, count, under};
+use crate::store::keys::{Key, Table, Value, count};
 use crate::store::transactions::Store;
 
 const RETRY_GAP: Duration = Duration::from_secs(1);
@@ -87,11 +87,11 @@ pub async fn is_stored(store: &Store, owner: ClientId, end: Position) -> Result<
 pub struct Gaps(BTreeMap<ClientId, BTreeSet<Position>>);
 
 impl Gaps {
-    /// A gap is stored before any event that follows it, so read the gaps second.
-    pub async fn read(store: &Store, owners: &BTreeSet<ClientId>) -> Result<Self, Error> {
+    /// Those of these owners, among all the store's rows of gaps.
+    pub fn of(rows: &[Value], owners: &BTreeSet<ClientId>) -> Result<Self, Error> {
         let mut gaps = BTreeMap::<_, BTreeSet<_>>::new();
-        for (_, gap) in store.scan(under(Table::Gaps.key(&[]), None), usize::MAX).await? {
-            let (owner, end): (ClientId, Position) = codec::decode(&gap)?;
+        for gap in rows {
+            let (owner, end): (ClientId, Position) = codec::decode(gap)?;
             if owners.contains(&owner) {
                 gaps.entry(owner).or_default().insert(end);
             }

@@ -8,8 +8,10 @@ pub mod gaps;
 pub mod numbers;
 pub mod pruning;
 mod recent;
+mod references;
+mod runs;
 pub mod stream;
 mod writer;
 
 pub use cursor::Cursor;
-pub use event::{Event, Events, OpenHold};
+pub use event::{Event, Events, OpenHold, Selection};

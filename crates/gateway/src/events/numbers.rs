@@ -13,6 +13,7 @@ use epochal_protocol::{ClientId, Position, codec};
 use crate::error::Error;
 use crate::events::cursor::Cursor;
 use crate::events::event::Event;
+use crate::events::{references, runs};
 use crate::ledger::TIMEOUT;
 use crate::store::keys::{Lock, Table, Value, Writes, under};
 use crate::store::transactions::Store;
@@ -58,8 +59,10 @@ pub async fn migrate(store: &Store) -> Result<(), Error> {
             let numbered: Event = codec::decode(&row.unwrap_or_default())?;
             let cursor = Cursor::of(numbered.position, &numbered.movement, numbered.account);
             writes.insert(Table::Numbers.at(numbered.cursor.0), Some(codec::encode(&cursor)));
-            writes.extend(numbered.reference_key().map(|key| (key, None)));
-            Event { cursor, ..numbered }.write(&mut writes);
+            writes.extend(
+                numbered.movement.reference.map(|it| (references::key_of(it, numbered.cursor), None)),
+            );
+            runs::write(vec![&Event { cursor, ..numbered }], &mut writes);
         }
         // No reader looks beyond the feeds' positions, so those come last.
         if numbers.moved == numbers.last {

@@ -15,18 +15,26 @@ use crate::error::Error;
 use crate::events::cursor::Cursor;
 use crate::events::event::Event;
 use crate::events::gaps::{self, Page};
+use crate::events::runs;
 use crate::ledger::{Ledger, TIMEOUT};
-use crate::store::keys::{Lock, Table, Writes, count};
+use crate::store::grouping::Scan;
+use crate::store::keys::{Lock, Table, Value, Writes, count, under};
 use crate::store::transactions::Store;
 
-/// How many events one commit deletes.
-const BATCH: usize = 4096;
+/// How many runs of events one commit deletes.
+const BATCH: usize = 1024;
 /// The pause between passes is a tenth of the time for which events are kept, and no more than this.
 const MAX_GAP: Duration = Duration::from_secs(60);
 
-/// The cursor through which the store may lack events. It is written with each deletion, so read it after the events.
-pub async fn mark(store: &Store) -> Result<Cursor, Error> {
-    Ok(Cursor(count(store.get(Table::Pruned.key(&[])).await?)?))
+/// Finds the *mark*, which is the cursor through which the store may lack events. It is written with each deletion, so read it with the
+/// events or after them.
+pub fn mark_scan() -> Scan {
+    (under(Table::Pruned.key(&[]), None), 1)
+}
+
+/// The mark, from what that scan has found.
+pub fn mark(mut rows: Vec<Value>) -> Result<Cursor, Error> {
+    Ok(Cursor(count(rows.pop())?))
 }
 
 pub struct Pruner {
@@ -49,13 +57,13 @@ impl Pruner {
         }
     }
 
-    /// Deletes the first events after a cursor that are old by the ledger's time, moves the cursor on, and says how many they were.
+    /// Deletes the first runs after a cursor that are old by the ledger's time, moves the cursor on, and says how many they were.
     async fn prune(&self, after: &mut Cursor) -> Result<usize, Error> {
         let (now, mut writes, mut last) = (self.ledger.calendar.now().await?, Writes::new(), *after);
         for (key, row) in
             self.store.scan(Table::Events.at(after.0 + 1)..Table::Events.at(u64::MAX), BATCH).await?
         {
-            let event: Event = codec::decode(&row)?;
+            let event = runs::read([&row])?.pop().expect("a run has an event");
             if event.time + self.kept_for > now {
                 break;
             }

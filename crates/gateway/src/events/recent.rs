@@ -4,15 +4,16 @@
 //! is copied again. Memory has every event of the followed feeds from `start` to `end`, and the store has all before `stored`, which
 //! is never before `start`.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_protocol::{Hold, HoldId, Position, Reference, Time};
+use foldhash::HashMap;
 
 use crate::events::cursor::Cursor;
-use crate::events::event::Event;
+use crate::events::event::{Event, Selection};
 
 /// About five seconds of ISO 20022 at full speed. Half of it may be waiting for the store.
 const MAX_BYTES: usize = 128 << 20;
@@ -23,8 +24,20 @@ const MAX_UNUSED: usize = 1 << 18;
 
 struct Slot {
     event: Arc<Event>,
-    /// The number of the event before it with its reference.
+    /// The number of the event before it on its trail.
     previous: Option<u64>,
+    /// The [digest] of its reference, so that a search need not look at the event.
+    digest: u64,
+}
+
+fn digest(reference: Reference) -> u64 {
+    let number = u128::from_le_bytes(reference.0);
+    number as u64 ^ (number >> 64) as u64
+}
+
+/// The reference on whose trail it is. Plain transfers are on none, since they are most events, and only a search looks for them.
+fn trail_of(event: &Event) -> Option<Reference> {
+    event.movement.reference.filter(|_| !event.is_plain_transfer())
 }
 
 #[derive(Default)]
@@ -88,12 +101,13 @@ impl Recent {
         for event in events {
             assert!((self.end..end).contains(&event.position), "events come once");
             let number = self.first + self.slots.len() as u64;
-            let trail = event.movement.reference.map(|it| self.trails.entry(it).or_default());
+            let trail = trail_of(&event).map(|it| self.trails.entry(it).or_default());
             let previous = trail.and_then(|trail| trail.last.replace(number));
             self.holds.extend(event.placed.map(|hold| (hold.id, hold)));
             self.bytes += bytes_of(&event);
             self.unstored_bytes += bytes_of(&event);
-            self.slots.push_back(Slot { event, previous });
+            let digest = event.movement.reference.map_or(0, digest);
+            self.slots.push_back(Slot { event, previous, digest });
         }
         self.end = self.end.max(end);
     }
@@ -102,14 +116,19 @@ impl Recent {
         self.slots.partition_point(|slot| slot.event.position < position)
     }
 
-    /// About so many of the first events that the store lacks. It ends with a whole entry.
-    pub fn unstored(&self, count: usize) -> Vec<Arc<Event>> {
-        let from = self.index_of(self.stored);
+    /// About so many of the first events from a position on. It ends with a whole entry.
+    pub fn first_from(&self, position: Position, count: usize) -> Vec<Arc<Event>> {
+        let from = self.index_of(position);
         let to = self
             .slots
             .get(from + count)
             .map_or(self.slots.len(), |it| self.index_of(it.event.position.next()));
         self.slots.range(from..to).map(|slot| slot.event.clone()).collect()
+    }
+
+    /// The place of the last event before a position.
+    pub fn last_before(&self, position: Position) -> Option<Cursor> {
+        Some(self.slots[self.index_of(position).checked_sub(1)?].event.cursor)
     }
 
     pub fn on_stored(&mut self, end: Position) {
@@ -133,8 +152,7 @@ impl Recent {
         }
         while is_due(self, MAX_BYTES - MAX_BYTES / 32, KEPT_FOR) {
             let Slot { event, .. } = self.slots.pop_front().expect("it is due");
-            if let Some(Entry::Occupied(mut trail)) = event.movement.reference.map(|it| self.trails.entry(it))
-            {
+            if let Some(Entry::Occupied(mut trail)) = trail_of(&event).map(|it| self.trails.entry(it)) {
                 trail.get_mut().is_whole = false;
                 if trail.get().last == Some(self.first) {
                     trail.remove();
@@ -148,7 +166,7 @@ impl Recent {
         evicted
     }
 
-    /// Takes note that the store has no event with a reference before a place, which was `start`.
+    /// Takes note that the store has no event on a reference's trail before a place, which was `start`.
     pub fn on_unused_before(&mut self, reference: Reference, start: Cursor) {
         if start == self.start {
             self.trails.entry(reference).or_default().is_whole = true;
@@ -160,22 +178,28 @@ impl Recent {
         }
     }
 
-    /// The first `limit` events between two places, of all or of those with one reference, unless the store may have some.
+    /// The first `limit` such events between two places, unless the store may have some.
     pub fn between(
         &self,
-        reference: Option<Reference>,
+        selection: Selection,
         (after, before): (Cursor, Cursor),
         limit: usize,
     ) -> Option<Vec<Event>> {
-        let trail = reference.and_then(|it| self.trails.get(&it));
+        let trail = if let Selection::Dealings(it) = selection { self.trails.get(&it) } else { None };
         if after.0 + 1 < self.start.0 && !trail.is_some_and(|trail| trail.is_whole) {
             return None;
         }
         let is_early = |slot: &&Slot| slot.event.cursor < before;
         let copy = |slot: &Slot| Event::clone(&slot.event);
-        if reference.is_none() {
-            let from = self.slots.partition_point(|slot| slot.event.cursor <= after);
-            return Some(self.slots.range(from..).take_while(is_early).take(limit).map(copy).collect());
+        let later = || self.slots.range(self.slots.partition_point(|slot| slot.event.cursor <= after)..);
+        match selection {
+            Selection::All => return Some(later().take_while(is_early).take(limit).map(copy).collect()),
+            Selection::Search(reference) => {
+                let found =
+                    later().filter(|slot| slot.digest == digest(reference) && selection.fits(&slot.event));
+                return Some(found.take_while(is_early).take(limit).map(copy).collect());
+            }
+            Selection::Dealings(_) => {}
         }
         let slot = |number: Option<u64>| self.slots.get(number?.checked_sub(self.first)? as usize);
         let back = std::iter::successors(slot(trail.and_then(|it| it.last)), |later| slot(later.previous));
@@ -199,7 +223,7 @@ mod tests {
     /// Its entry's time is as many seconds as its position.
     fn event(position: u64, reference: u8) -> Arc<Event> {
         let (kind, account, reference) =
-            (MovementKind::Transfer, AccountId(1), Some(Reference([reference; 16])));
+            (MovementKind::Message, AccountId(1), Some(Reference([reference; 16])));
         let movement = Movement {
             kind,
             from: Some(account),
@@ -225,7 +249,7 @@ mod tests {
     }
 
     fn positions(recent: &Recent, reference: u8, range: (Cursor, Cursor)) -> Option<Vec<u64>> {
-        let events = recent.between(Some(Reference([reference; 16])), range, 9)?;
+        let events = recent.between(Selection::Dealings(Reference([reference; 16])), range, 9)?;
         Some(events.iter().map(|event| event.position.0).collect())
     }
 
@@ -246,8 +270,8 @@ mod tests {
         recent.on_unused_before(Reference([2; 16]), start);
         assert_eq!([1, 2].map(|it| positions(&recent, it, ALL)), [None, None]);
         assert_eq!(positions(&recent, 1, (event(12, 2).cursor, ALL.1)), Some(vec![50]));
-        assert_eq!(recent.between(None, (event(11, 1).cursor, ALL.1), 9), None);
-        assert_eq!(recent.unstored(9), [event(51, 3)]);
+        assert_eq!(recent.between(Selection::All, (event(11, 1).cursor, ALL.1), 9), None);
+        assert_eq!(recent.first_from(recent.stored(), 9), [event(51, 3)]);
     }
 
     #[test]

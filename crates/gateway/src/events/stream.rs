@@ -8,6 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use epochal_protocol::{AccountId, ClientId, Hold, HoldId, Position, Reference, codec};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -18,18 +20,25 @@ use tokio::time::{Instant, timeout};
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::cursor::Cursor;
-use crate::events::event::{Event, Events, OpenHold};
+use crate::events::event::{Event, Events, OpenHold, Selection};
 use crate::events::gaps::{self, Gaps};
 use crate::events::recent::Recent;
-use crate::events::{numbers, pruning};
+use crate::events::runs::{self, MAX_RUN};
+use crate::events::{numbers, pruning, references};
 use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
-use crate::store::keys::{Direction, Key, Table, Value, count, under};
+use crate::store::grouping::Scan;
+use crate::store::keys::{Direction, Key, Table, Value, count, split, under};
 use crate::store::transactions::Store;
 
 /// The fewest rows that are read at once, since most may be other callers'.
 const MIN_SCAN: usize = 256;
+const GONE_BACK: &str = "the store lacks events that the gateway has had, and they are being copied again";
+/// How long a read waits for a store that has gone back to be filled again, and how often it looks.
+const REFILL_PATIENCE: Duration = Duration::from_secs(5);
+const REFILL_POLL: Duration = Duration::from_millis(100);
 /// How many pruned events are read from the ledger at once.
 const READS_AT_ONCE: usize = 32;
+const SPARE_ROWS: usize = 4;
 const HOLDS_PAGE: usize = 4096;
 
 pub struct Stream {
@@ -50,6 +59,8 @@ pub struct Stream {
     pub progress: watch::Sender<Progress>,
     /// Cuts the copier's pause short.
     pub hurry: Notify,
+    /// How many events the rows had on average that were last read. The next read goes by that.
+    run_length: AtomicUsize,
 }
 
 /// Whose the accounts are that callers were given one by one.
@@ -86,7 +97,21 @@ pub struct Progress {
 impl Stream {
     pub fn new(store: Store, ledger: Arc<Ledger>) -> Self {
         let (reached, owners, recent, written, flush, grown, asked, progress, hurry) = Default::default();
-        Self { store, ledger, reached, owners, recent, written, flush, grown, asked, progress, hurry }
+        let run_length = MAX_RUN.into();
+        Self {
+            store,
+            ledger,
+            reached,
+            owners,
+            recent,
+            written,
+            flush,
+            grown,
+            asked,
+            progress,
+            hurry,
+            run_length,
+        }
     }
 
     /// Waits until no read can be older than an outcome that another gateway on the store has given by now.
@@ -148,8 +173,12 @@ impl Stream {
         *reached = end.max(*reached);
     }
 
-    /// The place up to which the stream has all the caller's events. It fails while that is less than it has had.
+    /// The place up to which the stream has all the caller's events. That is never less than it has had.
     pub async fn horizon(&self, caller: &Caller) -> Result<Cursor, Error> {
+        once_refilled(|| self.horizon_now(caller)).await
+    }
+
+    async fn horizon_now(&self, caller: &Caller) -> Result<Cursor, Error> {
         // Memory is given up before a new owner is known, so the owners are read first.
         let are_all_known = self.owners.read().are_all_known;
         let unknown_from = if are_all_known { None } else { self.feeds_of(caller).1 };
@@ -164,7 +193,7 @@ impl Stream {
     /// Waits until the store has every event that the caller has been given, and returns its horizon there.
     pub async fn await_store(&self, caller: &Caller) -> Result<Cursor, Error> {
         self.await_writer().await?;
-        self.stored_horizon(caller).await
+        once_refilled(|| self.stored_horizon(caller)).await
     }
 
     /// Waits until the events that are in memory now have been stored, or given up.
@@ -206,11 +235,21 @@ impl Stream {
         Ok(horizon)
     }
 
-    /// Up to `limit` of the caller's events, of all or of those with one reference. It has fewer only if it has reached the horizon.
+    /// Up to `limit` such events of the caller's. It has fewer only if it has reached the horizon.
     pub async fn page(
         &self,
         caller: &Caller,
-        reference: Option<Reference>,
+        selection: Selection,
+        after: Cursor,
+        limit: usize,
+    ) -> Result<Events, Error> {
+        once_refilled(|| self.page_now(caller, selection, after, limit)).await
+    }
+
+    async fn page_now(
+        &self,
+        caller: &Caller,
+        selection: Selection,
         after: Cursor,
         limit: usize,
     ) -> Result<Events, Error> {
@@ -219,19 +258,17 @@ impl Stream {
             // Where the numbered events end depends on who owns the caller's accounts.
             self.catch_up_for(caller).await?;
         }
-        let horizon = self.horizon(caller).await?;
+        let horizon = self.horizon_now(caller).await?;
         while page.next < horizon {
             let is_numbered = page.next.is_number();
             let events = match is_numbered {
                 true => Box::pin(self.numbered_after(page.next, wanted)).await?,
-                false => self.between(caller, reference, page.next, horizon, wanted).await?,
+                false => self.between(caller, selection, page.next, horizon, wanted).await?,
             };
             let is_last = events.len() < wanted;
             for event in events {
                 page.next = event.cursor;
-                if caller.reaches(event.account, event.owner)
-                    && (reference.is_none() || reference == event.movement.reference)
-                {
+                if caller.reaches(event.account, event.owner) && selection.fits(&event) {
                     page.events.push(event);
                 }
                 if page.events.len() >= limit {
@@ -251,7 +288,7 @@ impl Stream {
 
     /// A page of all the caller's events that does not pass the end of a gap. There it fails, and says how to go on.
     pub async fn page_to_gap(&self, caller: &Caller, after: Cursor, limit: usize) -> Result<Events, Error> {
-        let page = self.page(caller, None, after, limit).await?;
+        let page = self.page(caller, Selection::All, after, limit).await?;
         // Memory has no gap, and its start only moves on.
         if self.recent.read().as_ref().is_some_and(|recent| recent.start() <= after) {
             return Ok(page);
@@ -259,7 +296,7 @@ impl Stream {
         let Some(end) = self.gaps(caller).await?.after(after).min() else { return Ok(page) };
         // Only a page that is read after this shows that nothing is left before the gap.
         let is_reached = self.horizon(caller).await? >= end;
-        let Events { mut events, .. } = self.page(caller, None, after, limit).await?;
+        let Events { mut events, .. } = self.page(caller, Selection::All, after, limit).await?;
         let end = self.gaps(caller).await?.after(after).fold(end, Cursor::min);
         events.retain(|event| event.cursor < end);
         match events.last() {
@@ -268,8 +305,18 @@ impl Stream {
         }
     }
 
+    /// Every gap before the caller's events that have been read by now. A gap is stored before any event that follows it.
     pub async fn gaps(&self, caller: &Caller) -> Result<Gaps, Error> {
-        Gaps::read(&self.store, &self.feeds_of(caller).0).await
+        let (owners, all) = (self.feeds_of(caller).0, under(Table::Gaps.key(&[]), None));
+        let reached = Cursor::before(owners.iter().map(|&it| self.reached(it)).min().unwrap_or_default());
+        let read = || self.scan(caller, reached, Direction::Up, all.clone(), usize::MAX);
+        Gaps::of(&once_refilled(read).await?, &owners)
+    }
+
+    /// The keys that say how far the store has the caller's feeds. There are none if it cannot go back.
+    fn feed_keys(&self, caller: &Caller) -> Vec<Key> {
+        let owners = if self.store.is_shared() { self.feeds_of(caller).0 } else { BTreeSet::new() };
+        owners.iter().map(|owner| Table::Feeds.at(owner.0.into())).collect()
     }
 
     /// The values in a range. It fails unless the store had all the caller's events up to the horizon at the very moment of reading.
@@ -281,27 +328,33 @@ impl Stream {
         range: Range<Key>,
         limit: usize,
     ) -> Result<Vec<Value>, Error> {
-        let owners = if self.store.is_shared() { self.feeds_of(caller).0 } else { BTreeSet::new() };
-        let feeds = owners.iter().map(|owner| Table::Feeds.at(owner.0.into())).collect();
-        let (mut values, mut abreast) = (Vec::new(), 0);
-        for (key, value) in self.store.scan_beside(end, range, limit, feeds).await? {
-            match key[0] == Table::Feeds as u8 {
-                true => abreast += usize::from(Cursor::before(codec::decode(&value)?) >= horizon),
-                false => values.push(value),
-            }
-        }
-        if abreast < owners.len() && horizon > Cursor::before(Position(0)) {
-            Err(gone_back())
-        } else {
-            Ok(values)
-        }
+        let feeds = self.feed_keys(caller);
+        let count = feeds.len();
+        let rows = self.store.scan_beside(end, range, limit, feeds).await?.into_iter();
+        let (ends, rows): (Vec<_>, Vec<_>) = rows.partition(|(key, _)| key[0] == Table::Feeds as u8);
+        demand_abreast(&ends, count, horizon)?;
+        Ok(values_of(rows))
     }
 
-    /// The first `limit` events between two places, of all or of those with one reference. Some may be other callers'.
+    /// The same for [several ranges that must agree](Store::scan_each).
+    async fn scan_each(
+        &self,
+        caller: &Caller,
+        horizon: Cursor,
+        mut scans: Vec<Scan>,
+    ) -> Result<Vec<Vec<Value>>, Error> {
+        let (feeds, wanted) = (self.feed_keys(caller), scans.len());
+        scans.extend(feeds.iter().map(|key| (under(key.clone(), None), 1)));
+        let mut all = self.store.scan_each(scans).await?;
+        demand_abreast(&all.split_off(wanted).concat(), feeds.len(), horizon)?;
+        Ok(all.into_iter().map(values_of).collect())
+    }
+
+    /// The first `limit` such events between two places. Some may be other callers'.
     async fn between(
         &self,
         caller: &Caller,
-        reference: Option<Reference>,
+        selection: Selection,
         mut after: Cursor,
         before: Cursor,
         limit: usize,
@@ -309,7 +362,7 @@ impl Stream {
         let mut events = Vec::new();
         loop {
             let start = match self.recent.read().as_ref().filter(|it| before <= Cursor::before(it.end())) {
-                Some(recent) => match recent.between(reference, (after, before), limit - events.len()) {
+                Some(recent) => match recent.between(selection, (after, before), limit - events.len()) {
                     Some(rest) if events.is_empty() => return Ok(rest),
                     Some(rest) => return Ok(events.into_iter().chain(rest).collect()),
                     None => Some(recent.start()),
@@ -318,13 +371,13 @@ impl Stream {
             };
             // The horizon may have been that of a memory which has since been given up.
             if start.is_none() && Box::pin(self.stored_horizon(caller)).await? < before {
-                return Err(Error::Unavailable("the latest events are being copied again".into()));
+                return Err(gone_back());
             }
             let end = start.map_or(before, |start| start.min(before));
             events.extend(
-                Box::pin(self.stored_between(caller, reference, after, end, limit - events.len())).await?,
+                Box::pin(self.stored_between(caller, selection, after, end, limit - events.len())).await?,
             );
-            if let Some(reference) = reference
+            if let Selection::Dealings(reference) = selection
                 && (after, events.len()) == (Cursor::default(), 0)
                 && caller.reaches_all()
                 && let Some(recent) = &mut *self.recent.write()
@@ -338,30 +391,61 @@ impl Stream {
         }
     }
 
+    /// The first `limit` places between two that have a reference, and a row of their own in its index.
+    async fn listed(
+        &self,
+        caller: &Caller,
+        reference: Reference,
+        (after, before): (Cursor, Cursor),
+        limit: usize,
+    ) -> Result<Vec<Cursor>, Error> {
+        let own = own_rows(reference, after, before);
+        let rows = self.scan(caller, before, Direction::Up, own, limit).await?;
+        Ok(split(&rows)?.into_iter().filter(|&it| after < it && it < before).take(limit).collect())
+    }
+
+    /// The same of all the places that have it.
+    async fn searched(
+        &self,
+        caller: &Caller,
+        reference: Reference,
+        (after, before): (Cursor, Cursor),
+        limit: usize,
+    ) -> Result<Vec<Cursor>, Error> {
+        let nodes = references::nodes_of(reference).map(|node| (node, usize::MAX));
+        let scans = nodes.chain([(own_rows(reference, after, before), limit)]).collect();
+        let mut all = self.scan_each(caller, before, scans).await?;
+        let mut found = BTreeSet::from_iter(split(&all.pop().unwrap_or_default())?);
+        for rows in all {
+            found.extend(references::find(reference, &rows)?);
+        }
+        Ok(found.into_iter().filter(|&it| after < it && it < before).take(limit).collect())
+    }
+
     async fn stored_between(
         &self,
         caller: &Caller,
-        reference: Option<Reference>,
+        selection: Selection,
         mut after: Cursor,
         before: Cursor,
         limit: usize,
     ) -> Result<Vec<Event>, Error> {
-        let prefix = reference.map_or_else(|| Table::Events.key(&[]), |it| Table::References.key(&[&it.0]));
+        match selection {
+            Selection::All => {}
+            Selection::Search(it) => {
+                return self.at(self.searched(caller, it, (after, before), limit).await?).await;
+            }
+            Selection::Dealings(it) => {
+                return self.at(self.listed(caller, it, (after, before), limit).await?).await;
+            }
+        }
         let mut pruned = Vec::new();
         loop {
-            let [start, end] =
-                [after.0 + 1, before.0].map(|place| [&prefix[..], &place.to_be_bytes()].concat());
             let left = limit - pruned.len();
-            let rows = self.scan(caller, before, Direction::Up, start..end, left).await?;
-            if reference.is_some() {
-                return self
-                    .at(rows.iter().map(|cursor| codec::decode(cursor)).collect::<Result<_, _>>()?)
-                    .await;
-            }
-            let mark = pruning::mark(&self.store).await?;
+            let (kept, mark) = self.kept_between(caller, (after, before), left).await?;
             if after >= mark {
-                let kept = rows.iter().map(|event| Ok(codec::decode(event)?));
-                return pruned.into_iter().map(Ok).chain(kept).collect();
+                pruned.extend(kept);
+                return Ok(pruned);
             }
             // The ledger may have lost what the store still has.
             let (owners, end) = (self.feeds_of(caller).0, before.min(Cursor(mark.0 + 1)));
@@ -374,19 +458,76 @@ impl Stream {
         }
     }
 
+    /// How many rows are likely to have so many events, and to go beyond the stretch of the last.
+    fn rows_for(&self, events: usize) -> usize {
+        (events / self.run_length.load(Relaxed)).saturating_add(SPARE_ROWS)
+    }
+
+    fn read_runs(&self, rows: &[Value]) -> Result<Vec<Event>, Error> {
+        let events = runs::read(rows)?;
+        if let Some(length) = events.len().checked_div(rows.len()) {
+            self.run_length.store(length, Relaxed);
+        }
+        Ok(events)
+    }
+
+    /// The first `limit` events between two places, of those that are not pruned, and the place through which some may be.
+    async fn kept_between(
+        &self,
+        caller: &Caller,
+        (mut after, before): (Cursor, Cursor),
+        limit: usize,
+    ) -> Result<(Vec<Event>, Cursor), Error> {
+        let (mut kept, end, mut spare) = (Vec::new(), Cursor(before.0 - 1).stretch().end, 0);
+        let mut mark = Cursor::default();
+        loop {
+            let (range, wanted) =
+                (rows_in(Cursor(after.0 + 1)..end), self.rows_for(limit - kept.len() + spare));
+            let mut all = self.scan_each(caller, before, vec![(range, wanted), pruning::mark_scan()]).await?;
+            mark = mark.max(pruning::mark(all.pop().unwrap_or_default())?);
+            let rows = all.pop().unwrap_or_default();
+            let mut events = self.read_runs(&rows)?;
+            let through = if rows.len() < wanted { end } else { runs::keep_whole_stretches(&mut events) };
+            kept.extend(events.into_iter().filter(|event| after < event.cursor && event.cursor < before));
+            if through == end || kept.len() >= limit {
+                kept.truncate(limit);
+                return Ok((kept, mark));
+            }
+            (after, spare) = (after.max(through), spare + MAX_RUN);
+        }
+    }
+
     /// The events at these places, which the store has had.
     pub async fn at(&self, cursors: Vec<Cursor>) -> Result<Vec<Event>, Error> {
         if cursors.is_empty() {
             return Ok(Vec::new());
         }
-        let rows = self.store.get_many(cursors.iter().map(|it| Table::Events.at(it.0)).collect()).await?;
-        let read = |(cursor, row): (Cursor, Option<Value>)| async move {
-            match row {
-                Some(row) => Ok(codec::decode(&row)?),
-                None => Box::pin(pruning::event_at(&self.ledger, cursor)).await,
-            }
-        };
-        stream::iter(cursors.into_iter().zip(rows)).map(read).buffered(READS_AT_ONCE).try_collect().await
+        // Most entries have one movement, whose last event names its row.
+        let mut rows =
+            self.store.get_many(cursors.iter().map(|it| Table::Events.at(it.0)).collect()).await?.into_iter();
+        let stretches = cursors.chunk_by(|a, b| a.stretch() == b.stretch());
+        let stretches = stretches.map(|some| (some.to_vec(), Vec::from_iter(rows.by_ref().take(some.len()))));
+        let reads = stream::iter(Vec::from_iter(stretches)).map(|(some, rows)| self.in_stretch(some, rows));
+        reads.buffered(READS_AT_ONCE).try_concat().await
+    }
+
+    /// The same for places in one stretch, given the rows that they name.
+    async fn in_stretch(&self, cursors: Vec<Cursor>, rows: Vec<Option<Value>>) -> Result<Vec<Event>, Error> {
+        let find =
+            |events: &[Event], cursor: &Cursor| events.binary_search_by_key(cursor, |it| it.cursor).ok();
+        let mut stored = runs::read(rows.iter().flatten())?;
+        if cursors.iter().any(|cursor| find(&stored, cursor).is_none()) {
+            let rows = self.store.scan(rows_in(cursors[0].stretch()), MAX_RUN).await?;
+            stored = runs::read(rows.iter().map(|(_, row)| row))?;
+        }
+        let mut events = Vec::with_capacity(cursors.len());
+        for cursor in cursors {
+            events.push(match find(&stored, &cursor) {
+                Some(nth) => stored[nth].clone(),
+                None => Box::pin(pruning::event_at(&self.ledger, cursor)).await?,
+            });
+        }
+        Ok(events)
     }
 
     /// Up to `limit` of the numbered events after this one, with their numbers as cursors.
@@ -401,12 +542,27 @@ impl Stream {
     /// The caller's events among the last `limit` of all callers, oldest first, and whether there have been no others.
     pub async fn latest(&self, caller: &Caller, limit: usize) -> Result<(Vec<Event>, bool), Error> {
         let horizon = self.await_store(caller).await?;
-        let range = Table::Events.at(0)..Table::Events.at(horizon.0);
-        let rows = self.scan(caller, horizon, Direction::Down, range, limit).await?;
-        let mut events: Vec<Event> =
-            rows.iter().rev().map(|event| codec::decode(event)).collect::<Result<_, _>>()?;
+        let mut wanted = self.rows_for(limit);
+        let (mut events, is_all) = loop {
+            let rows =
+                self.scan(caller, horizon, Direction::Down, rows_in(Cursor(0)..horizon), wanted).await?;
+            let mut events = self.read_runs(&rows)?;
+            if rows.len() < wanted {
+                break (events, true);
+            }
+            // An unread row may have events up to the key of the last that was read.
+            let lowest = runs::read(rows.last())?.pop().expect("a run has an event").cursor;
+            events.retain(|event| event.cursor >= lowest);
+            if events.len() >= limit {
+                break (events, false);
+            }
+            wanted = self.rows_for(limit).max(2 * wanted);
+        };
+        let is_all = is_all && events.len() < limit;
+        events.drain(..events.len().saturating_sub(limit));
         events.retain(|event| caller.reaches(event.account, event.owner));
-        Ok((events, rows.len() < limit && pruning::mark(&self.store).await? == Cursor::default()))
+        let mark = self.scan_each(caller, horizon, vec![pruning::mark_scan()]).await?.concat();
+        Ok((events, is_all && pruning::mark(mark)? == Cursor::default()))
     }
 
     /// A hold that names a followed account, whether or not it is open.
@@ -463,6 +619,44 @@ impl Stream {
     }
 }
 
+fn rows_in(places: Range<Cursor>) -> Range<Key> {
+    Table::Events.at(places.start.0)..Table::Events.at(places.end.0)
+}
+
+/// The rows of a reference's own between two places. A row may begin with the place before its own.
+fn own_rows(reference: Reference, after: Cursor, before: Cursor) -> Range<Key> {
+    let [start, end] = [after, before].map(|it| references::key_of(reference, Cursor(it.0 + 1)));
+    start..end
+}
+
+fn values_of(rows: Vec<(Key, Value)>) -> Vec<Value> {
+    rows.into_iter().map(|(_, value)| value).collect()
+}
+
+/// Fails unless the rows of so many feeds show that each has reached the horizon.
+fn demand_abreast(ends: &[(Key, Value)], feeds: usize, horizon: Cursor) -> Result<(), Error> {
+    let mut abreast = 0;
+    for (_, end) in ends {
+        abreast += usize::from(Cursor::before(codec::decode(end)?) >= horizon);
+    }
+    if abreast < feeds && horizon > Cursor::before(Position(0)) { Err(gone_back()) } else { Ok(()) }
+}
+
+/// Repeats a read for a few seconds while the store lacks events that the stream has had.
+///
+/// That needs no restore. Any failure of the store ends the [memory](Recent), whose latest events were given out and not yet stored.
+async fn once_refilled<T, F: Future<Output = Result<T, Error>>>(read: impl Fn() -> F) -> Result<T, Error> {
+    let give_up = Instant::now() + REFILL_PATIENCE;
+    loop {
+        match read().await {
+            Err(Error::Unavailable(why)) if why == GONE_BACK && Instant::now() < give_up => {
+                tokio::time::sleep(REFILL_POLL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 pub fn gone_back() -> Error {
-    Error::Unavailable("the store has lost events that it had confirmed".into())
+    Error::Unavailable(GONE_BACK.into())
 }

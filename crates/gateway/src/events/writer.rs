@@ -9,14 +9,16 @@ use epochal_protocol::{ClientId, Position, codec};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::error::Error;
-use crate::events::event::{Event, OpenHold};
+use crate::events::event::OpenHold;
+use crate::events::references::Tree;
+use crate::events::runs;
 use crate::events::stream::{Stream, gone_back};
 use crate::metrics::Metrics;
 use crate::store::keys::{Key, Lock, Table, Value, Writes, count};
 
 /// The most events in one commit, and the least time from one commit to the next unless so many wait. Most holds end within that,
 /// and then need no row among the open ones.
-const MAX_BATCH: usize = 8192;
+const MAX_BATCH: usize = 16_384;
 const MIN_GAP: Duration = Duration::from_millis(200);
 /// How often an idle writer looks whether the store has gone back.
 const IDLE_GAP: Duration = Duration::from_millis(200);
@@ -38,8 +40,8 @@ impl Writer {
             grown.mark_unchanged();
             match self.write().await {
                 Err(error) => return error,
-                Ok(0) => _ = timeout(IDLE_GAP, grown.changed()).await,
-                Ok(..MAX_BATCH) => tokio::select! {
+                Ok(None) => _ = timeout(IDLE_GAP, grown.changed()).await,
+                Ok(Some(..MAX_BATCH)) => tokio::select! {
                     () = sleep_until(began + MIN_GAP) => {}
                     () = self.stream.flush.notified() => {}
                 },
@@ -50,7 +52,7 @@ impl Writer {
 
     /// Writes all that the store lacks.
     pub async fn finish(&mut self) -> Result<(), Error> {
-        while self.write().await? > 0 {}
+        while self.write().await?.is_some() {}
         Ok(())
     }
 
@@ -67,33 +69,41 @@ impl Writer {
         self.owners.iter().zip(rows).map(read).collect()
     }
 
-    /// Writes a batch, and says how many events it had.
-    async fn write(&mut self) -> Result<usize, Error> {
-        let events = self.stream.recent.read().as_ref().map(|it| it.unstored(MAX_BATCH)).unwrap_or_default();
-        match events.last() {
-            Some(last) => self.commit(&events, last.position.next()).await?,
-            None => _ = self.ends(self.stream.store.get_many(self.keys()).await?)?,
-        }
+    /// Writes a batch. It says how many events that had, and gives `None` if the store was known to have all.
+    async fn write(&mut self) -> Result<Option<usize>, Error> {
+        let is_due = self.stream.recent.read().as_ref().is_some_and(|it| self.stored < it.end_of_events());
+        let count = match is_due {
+            true => Some(self.commit().await?),
+            false => self.ends(self.stream.store.get_many(self.keys()).await?).map(|_| None)?,
+        };
         let evicted = self.stream.recent.write().as_mut().map(|recent| {
             recent.on_stored(self.stored);
             recent.evict(epochal_client::now())
         });
         drop(evicted);
-        if !events.is_empty() {
+        if is_due {
             self.stream.written.send_replace(());
         }
-        Ok(events.len())
+        Ok(count)
     }
 
-    async fn commit(&mut self, events: &[Arc<Event>], end: Position) -> Result<(), Error> {
+    /// The batch is chosen under the lock, so that no turn with it is spent on what another gateway has stored.
+    async fn commit(&mut self) -> Result<usize, Error> {
         let transaction = self.stream.store.begin(Lock::Events).await?;
-        let ends = self.ends(transaction.get_many(self.keys()).await?)?;
+        let mut rows = transaction.get_many([self.keys(), vec![Tree::key()]].concat()).await?;
+        let (tree, ends) = (Tree::read(rows.pop().flatten())?, self.ends(rows)?);
+        let (events, end) = {
+            let recent = self.stream.recent.read();
+            let recent = recent.as_ref().expect("the copier is live");
+            let events = recent.first_from(ends.values().copied().min().unwrap_or(self.stored), MAX_BATCH);
+            let end = events.last().map_or(recent.end_of_events(), |last| last.position.next());
+            (events, end)
+        };
         let mut writes = Writes::new();
-        let new = Vec::from_iter(events.iter().filter(|event| event.position >= ends[&event.owner]));
-        for event in &new {
-            event.write(&mut writes);
-            tokio::task::consume_budget().await;
-        }
+        let new = events.iter().map(Arc::as_ref).filter(|event| event.position >= ends[&event.owner]);
+        let new = Vec::from_iter(new);
+        let transfers = runs::write_but_transfers(new.clone(), &mut writes);
+        tree.add(&transaction, transfers, &mut writes).await?;
         for OpenHold { id, account, .. } in new.iter().filter_map(|event| OpenHold::placed_by(event)) {
             if let Entry::Occupied(row) = writes.entry(OpenHold::key(id, account))
                 && row.get().is_none()
@@ -106,7 +116,10 @@ impl Writer {
         transaction.commit(writes).await?;
         self.stored = end;
         self.owners.iter().for_each(|&owner| self.stream.has_reached(owner, end));
-        self.metrics.on_events(new.len(), events.last().map(|last| last.cursor.0));
-        Ok(())
+        self.metrics.on_events(
+            new.len(),
+            self.stream.recent.read().as_ref().and_then(|it| Some(it.last_before(end)?.0)),
+        );
+        Ok(events.len())
     }
 }

@@ -11,7 +11,7 @@
 //!
 //! A request that is sent twice is only a repeat. So a gateway may be killed at any point, and several may import at once.
 //!
-//! At every start, the gateway then brings the [roll] of callers up to date.
+//! At every start, and when a caller is added, the gateway then brings the [roll] of callers up to date.
 
 mod counter;
 mod losses;
@@ -29,6 +29,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::Client;
 use epochal_protocol::{Sender, TagsKept, codec};
 use futures_util::future::try_join_all;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use self::counter::Counter;
@@ -36,13 +37,13 @@ use self::losses::Losses;
 use self::reader::Reader;
 use self::roll::Roll;
 use self::source::{Sink, Source};
-use crate::caller::Caller;
 use crate::config::{Config, Place};
+use crate::credentials::Callers;
 use crate::error::Error;
 use crate::former_export::FormerExport;
 use crate::ledger::TIMEOUT;
 use crate::outbox::Outbox;
-use crate::owners;
+use crate::owners::{self, Roster};
 use crate::past::{Mark, Marks, Past, Stage};
 use crate::store::records::Records;
 use crate::store::transactions::Store;
@@ -50,6 +51,8 @@ use crate::tag::{Tags, digest};
 
 const SPACE: &str = "import";
 const RETRY_GAP: Duration = Duration::from_secs(1);
+/// A gateway on another store may end the import while this one waits. Asking takes entries, so only every so many attempts do.
+const ATTEMPTS_PER_QUESTION: u64 = 10;
 
 /// What a store keeps of its last import, so that a later start need not ask the ledger again.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -76,13 +79,12 @@ pub struct Importer {
     former_stores: Vec<([u8; 32], Source)>,
     former_exports: Vec<FormerExport>,
     give_up_keys: Option<String>,
-    /// The ids that must be on the roll.
-    owners: BTreeSet<String>,
-    /// Those of the present callers, and of the retired ones.
-    accounted_for: BTreeSet<String>,
+    roster: watch::Receiver<Roster>,
+    /// As far as it has been read.
+    roll: Roll,
     /// Whether it begins before any call needs it.
     is_eager: bool,
-    /// The marks that the ledger had when this process first asked.
+    /// The marks that the ledger had when this process last asked.
     found: Option<Marks>,
 }
 
@@ -90,7 +92,7 @@ impl Importer {
     /// Raises the store's format. It fails if a former store that is still needed cannot be opened.
     pub async fn open(
         config: &Config,
-        callers: &[Caller],
+        callers: &Callers,
         (store, records): (&Store, &Records),
         outbox: Arc<Outbox>,
         client: Client,
@@ -112,10 +114,13 @@ impl Importer {
         let has_a_past = Counter::read(store).await?.has_old_orders
             || !former_stores.is_empty()
             || tags.network.predecessor().is_some();
-        let present = callers.iter().map(|caller| caller.id().to_owned());
-        let is_eager = (has_a_past || !config.shares_client) && callers.iter().any(|it| !it.is_read_only());
+        outbox.gate.roster.send_replace(Roster::new(owners, callers, &config.retired_callers));
+        let is_eager =
+            (has_a_past || !config.shares_client) && callers.all.iter().any(|it| !it.is_read_only());
         outbox.gate.stage.send_replace(if is_eager { Stage::Running } else { Stage::Idle });
         Ok(Self {
+            roster: outbox.gate.roster.subscribe(),
+            roll: Roll::new(),
             outbox,
             client,
             own: Source::own(store.clone(), tags),
@@ -123,8 +128,6 @@ impl Importer {
             former_stores,
             former_exports,
             give_up_keys: config.give_up_keys.clone(),
-            owners,
-            accounted_for: present.chain(config.retired_callers.iter().cloned()).collect(),
             is_eager,
             found: None,
         })
@@ -149,9 +152,9 @@ impl Importer {
 
     async fn open_gate(mut self) {
         let (outbox, mut told) = (self.outbox.clone(), String::new());
-        loop {
+        for attempts in 1.. {
             match self.attempt().await {
-                Ok(past) => return drop(outbox.gate.stage.send_replace(Stage::Done(Arc::new(past)))),
+                Ok(past) => return self.follow_roster(past).await,
                 Err(error) => {
                     let why = error.into_reason();
                     if why != told {
@@ -160,6 +163,9 @@ impl Importer {
                     }
                     outbox.gate.stage.send_replace(Stage::Failed(why));
                 }
+            }
+            if attempts % ATTEMPTS_PER_QUESTION == 0 {
+                self.found = None;
             }
             sleep(RETRY_GAP).await;
         }
@@ -184,19 +190,43 @@ impl Importer {
             record.marks = self.import(stored.is_none() && has_old_orders).await?;
             record.former_stores.extend(self.former_stores.iter().map(|(name, _)| name));
         }
-        roll::complete(&outbox, &self.client, &mut record.roll, &self.owners).await?;
+        let roster = self.roster.borrow_and_update().clone();
+        roll::complete(&outbox, &self.client, &mut record.roll, &roster.owners).await?;
         if stored.as_ref() != Some(&record) {
             self.records.put(&[], codec::encode(&record)).await?;
         }
-        let known = BTreeSet::from_iter(record.roll.into_iter().flatten());
-        let departed = Vec::from_iter(known.difference(&self.accounted_for).cloned());
+        self.roll = record.roll;
+        Ok(self.past(record.marks, has_old_orders, roster))
+    }
+
+    /// Opens the gate, and puts the callers that are added later on the roll. Orders go on meanwhile.
+    async fn follow_roster(&mut self, mut past: Past) {
+        loop {
+            let (marks, has_old_orders) = (past.marks.clone(), past.has_old_orders);
+            self.outbox.gate.stage.send_replace(Stage::Done(Arc::new(past)));
+            _ = self.roster.changed().await;
+            let roster = self.roster.borrow_and_update().clone();
+            while roster.owners.iter().any(|id| !self.roll.iter().flatten().any(|known| known == id))
+                && let Err(error) =
+                    roll::complete(&self.outbox, &self.client, &mut self.roll, &roster.owners).await
+            {
+                tracing::warn!("cannot put a new caller on the roll yet: {}", error.into_reason());
+                sleep(RETRY_GAP).await;
+            }
+            past = self.past(marks, has_old_orders, roster);
+        }
+    }
+
+    fn past(&self, marks: Marks, has_old_orders: bool, roster: Roster) -> Past {
+        let known = BTreeSet::from_iter(self.roll.iter().flatten().cloned());
+        let departed = Vec::from_iter(known.difference(&roster.accounted_for).cloned());
         if !departed.is_empty() {
             tracing::warn!(
                 "each order first asks the ledger whether one of the former callers {departed:?} has used its key, which takes an \
                  entry; name those whose keys no caller repeats in `retired_callers`"
             );
         }
-        Ok(Past { marks: record.marks, departed, has_old_orders })
+        Past { marks, departed, has_old_orders, roster }
     }
 
     /// Takes every step, and returns the marks that the ledger then has.
@@ -300,6 +330,6 @@ impl Importer {
 fn name_of(place: &Place) -> [u8; 32] {
     match place {
         Place::Folder(folder) => digest(&folder.as_os_str().as_encoded_bytes()),
-        Place::Postgres(url) => digest(url),
+        Place::Postgres(url, _) => digest(url),
     }
 }

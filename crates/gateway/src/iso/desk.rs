@@ -3,7 +3,6 @@
 //! The sender's gateway and the receiver's make the same checks. So an honest sender learns of a flaw before anything is signed,
 //! and a receiver believes nothing only because it was sealed.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use epochal_client::SealError;
@@ -13,13 +12,14 @@ use epochal_iso20022::{
 use epochal_protocol::{
     AccountId, Currency, Hold, Movement, MovementKind, PaymentId, Position, Reference, Time,
 };
+use foldhash::HashMap;
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::task::JoinError;
 
 use crate::caller::Caller;
 use crate::error::Error;
-use crate::events::Event;
+use crate::events::{Cursor, Event, Selection};
 use crate::gateway::Gateway;
 use crate::iso::history::{Histories, History, Payment, Side};
 use crate::iso::rejections::rejected_before;
@@ -105,18 +105,26 @@ pub fn stamp(event: &Event) -> Stamp {
     Stamp { id: event.id().to_string(), time: event.time }
 }
 
-/// The ids of payments whose messages were found true, free of objections and kept by their holds, by the positions of those.
-/// It only saves opening them again.
+/// The ids of payments whose messages were found true, free of objections and kept by their holds, by the lines of those.
+/// One entry may settle many queued payments. It only saves opening them again.
 #[derive(Clone, Default)]
-pub struct Checked(Arc<Mutex<HashMap<Position, Ids>>>);
+pub struct Checked(Arc<Mutex<HashMap<(Position, u32), Ids>>>);
 
 impl Checked {
-    pub fn remember(&self, position: Position, ids: Ids) {
+    pub fn remember(&self, line: PaymentId, ids: Ids) {
         let mut checked = self.0.lock();
         if checked.len() >= MAX_REMEMBERED {
             checked.clear();
         }
-        checked.insert(position, ids);
+        checked.insert((line.position, line.index), ids);
+    }
+
+    fn get(&self, line: PaymentId) -> Option<Ids> {
+        self.0.lock().get(&(line.position, line.index)).cloned()
+    }
+
+    fn has(&self, line: PaymentId) -> bool {
+        self.0.lock().contains_key(&(line.position, line.index))
     }
 }
 
@@ -168,10 +176,10 @@ impl Desk {
         self.histories.read(&self.gateway, reference, look).await
     }
 
-    /// What the bank has sent to a payment's other account under its UETR, apart from holds.
+    /// What the bank has sent to a payment's other account under its UETR, apart from holds and plain transfers.
     pub async fn sent_about(&self, payment: &Payment) -> Result<Vec<Event>, Error> {
         let mut events =
-            self.gateway.search_so_far(self.gateway.whole_bank(), payment.hold.transfer.reference).await?;
+            self.gateway.dealings_so_far(self.gateway.whole_bank(), payment.hold.transfer.reference).await?;
         events.retain(|event| {
             let is_own = event.account == payment.placed.account && !event.is_incoming();
             is_own && event.movement.hold.is_none() && payment.concerns(event)
@@ -209,6 +217,20 @@ impl Desk {
         Ok(self.payments(reference, side).await?.into_iter().find(|it| Some(it.hold.id) == step.hold))
     }
 
+    /// The queued payment of which this movement, at this position, is the credit or the debit.
+    pub async fn netted(
+        &self,
+        step: &Movement,
+        position: Position,
+        side: Side,
+    ) -> Result<Option<Payment>, Error> {
+        let Some(reference) = step.reference else { return Ok(None) };
+        let terms = |it: &Movement| (it.from, it.to, it.amount);
+        let is_it =
+            |it: &Payment| it.placed.position == position && terms(&it.placed.movement) == terms(step);
+        Ok(self.payments(reference, side).await?.into_iter().find(is_it))
+    }
+
     /// The payment whose acceptance has this id. A return's reference is only a hint, since its sender chose it.
     pub async fn settled_as(
         &self,
@@ -218,6 +240,7 @@ impl Desk {
     ) -> Result<Option<Payment>, Error> {
         let reference = match hint {
             Some(hint) if self.history(hint, |history| history.has(id)).await? => hint,
+            _ if self.is_plain_transfer(id).await? => return Ok(None),
             _ => {
                 self.gateway.ledger().client().has_seen(id.position);
                 let Some(transfer) = self.gateway.ledger().payment(id).await? else { return Ok(None) };
@@ -226,6 +249,13 @@ impl Desk {
         };
         let mut payments = self.payments(reference, side).await?.into_iter();
         Ok(payments.find(|payment| payment.end.as_ref().is_some_and(|end| end.id() == id)))
+    }
+
+    /// Whether the stream has a plain transfer with this id, which no history counts.
+    async fn is_plain_transfer(&self, id: PaymentId) -> Result<bool, Error> {
+        let (stream, after) = (self.gateway.stream(), Cursor::before_line(id));
+        let page = stream.page(self.gateway.whole_bank(), Selection::All, after, 1).await?;
+        Ok(page.events.iter().any(|event| event.id() == id && event.is_plain_transfer()))
     }
 
     pub async fn unit(&self, currency: Currency) -> Result<Unit, Error> {
@@ -303,6 +333,9 @@ impl Desk {
                 Flaw::new("Document", "a hold must carry a payment, and ask for nothing in return").into()
             );
         }
+        if payment.was_queued() && message.kind() != Kind::BankTransfer {
+            return Err(Flaw::new("Document", "only a pacs.009 may settle with no acceptance").into());
+        }
         if message.uetr().reference() != transfer.reference {
             return Err(message.flaw("FF01", "PmtId/UETR", "it is not the hold's reference").into());
         }
@@ -311,7 +344,7 @@ impl Desk {
         }
         self.address(message, [transfer.from, transfer.to], When::At(payment.placed.position)).await?;
         if message.objection().is_none() && unkept_limit(message, payment).is_none() {
-            self.checked.remember(payment.placed.position, message.ids());
+            self.checked.remember(payment.placed.id(), message.ids());
         }
         Ok(())
     }
@@ -320,7 +353,7 @@ impl Desk {
     ///
     /// A gateway of an earlier release may have placed its hold, whatever the message said.
     pub fn check_may_settle(&self, payment: &Payment) -> Result<Option<Time>, Stop> {
-        if self.checked.0.lock().contains_key(&payment.placed.position) {
+        if self.checked.has(payment.placed.id()) {
             return Ok(None);
         }
         let Some(Ok(sent)) = self.left_in(&payment.placed)? else { return Ok(None) };
@@ -337,8 +370,7 @@ impl Desk {
         if self.gateway.is_lost(&payment.placed) {
             return Ok(payment.unread_ids());
         }
-        let remembered = self.checked.0.lock().get(&payment.placed.position).cloned();
-        let (mut ids, flaw) = match remembered {
+        let (mut ids, flaw) = match self.checked.get(payment.placed.id()) {
             Some(ids) => (ids, None),
             None => {
                 let Some(Ok(mut message)) = self.sealed_in(&payment.placed)? else { return Ok(None) };
@@ -430,6 +462,24 @@ impl Desk {
         Some((path, self.gateway.delivery_ids().line_in(message.text(path)?).ok()?))
     }
 
+    /// Where a message [names a line](Self::named_line) that is not a payment's, if it does. A payment's status names the line that
+    /// queued it for as long as it waits, and that has no event.
+    pub async fn foreign_line(
+        &self,
+        message: &Transaction,
+        payment: &Payment,
+    ) -> Result<Option<&'static str>, Error> {
+        let Some((path, line)) = self.named_line(message).filter(|(_, line)| !payment.has_line(*line)) else {
+            return Ok(None);
+        };
+        let mut queuing = None;
+        if payment.was_queued() {
+            let set = Box::pin(self.gateway.ledger().entry_unless_waived(payment.placed.position)).await?;
+            queuing = set.and_then(|set| set.queued_at(payment.placed.movement.index));
+        }
+        Ok((queuing.map(|position| PaymentId { position, index: 0 }) != Some(line)).then_some(path))
+    }
+
     /// Checks what a message of the caller's says of a payment's message and lines.
     async fn check_reference(&self, message: &Transaction, payment: &Payment) -> Result<(), Stop> {
         let ids = payment.ids_or_bare(self.told_ids(payment).await?);
@@ -438,7 +488,7 @@ impl Desk {
             self.unit(payment.placed.currency).await?,
             payment.hold.transfer.amount,
         )?;
-        if let Some((path, _)) = self.named_line(message).filter(|(_, line)| !payment.has_line(*line)) {
+        if let Some(path) = self.foreign_line(message, payment).await? {
             return Err(message.misnames(path).into());
         }
         // A payer may have sent its payment in several messages, and the log has one. A payee had just one delivery.
@@ -527,7 +577,10 @@ impl Desk {
         let banks = [ledger.bank_of(transfer.from).await?, ledger.bank_of(transfer.to).await?];
         let changes =
             banks.into_iter().filter_map(|bank| directory.member(bank)).flat_map(|it| &it.former_bics);
-        let change = changes.map(|former| former.until).filter(|&until| until > after).min();
+        let assignments =
+            [transfer.from, transfer.to].map(|account| directory.scheme.assignments_of(account));
+        let moves = assignments.into_iter().flatten().flat_map(|it| it.until.into_iter().chain([it.since]));
+        let change = changes.map(|former| former.until).chain(moves).filter(|&until| until > after).min();
         Ok(change
             .and_then(|change| payment.later.get(payment.later.partition_point(|&it| it < change)).copied()))
     }
@@ -565,7 +618,7 @@ fn unkept_limit(message: &Transaction, payment: &Payment) -> Option<Time> {
 pub fn proved_status(payment: &Payment) -> Status {
     let last = payment.end.as_ref().unwrap_or(&payment.placed);
     let (state, reason) = match last.movement.kind {
-        MovementKind::Accept => (State::Settled, None),
+        MovementKind::Accept | MovementKind::NetCredit => (State::Settled, None),
         MovementKind::Expire => {
             (State::Rejected, Some(Reason::new("AB05", "the payee's bank did not answer in time")))
         }

@@ -13,7 +13,6 @@ use crate::iso::history::{Payment, Side};
 use crate::iso::naming::side_of;
 use crate::iso::rejections::{payment_key, rejected_before, return_key};
 use crate::iso::sender::{Fate, Sender, pending, status_of};
-use crate::ledger::ever_had;
 use crate::order;
 
 /// Where an enquiry about a return or a recall may give that one's own id. Either may be the payment's instead.
@@ -77,7 +76,11 @@ impl Sender {
                 {
                     return Ok(None);
                 }
-                (status_of(ids, order.state, State::Held), has_ids && message.addressee().is_none())
+                let status = match order.queued() {
+                    Some((transfer, queued)) => Box::pin(self.queued_status(ids, transfer, queued)).await?,
+                    None => status_of(ids, order.state, State::Held),
+                };
+                (status, has_ids && message.addressee().is_none())
             }
             Some(Err(flaw)) => {
                 let has_terms =
@@ -111,10 +114,8 @@ impl Sender {
     /// Whether an enquiry is for another member than the two of a payment to this account.
     async fn names_another_bank(&self, message: &Transaction, payee: AccountId) -> Result<bool, Error> {
         let (ledger, Some(bic)) = (self.desk.gateway.ledger(), message.addressee()) else { return Ok(false) };
-        let directory = ledger.directory_through(ledger.client().seen()).await?;
-        let is_its_own = [ledger.bank_of(payee).await?, self.desk.gateway.bank().await?]
-            .iter()
-            .any(|&bank| directory.member(bank).is_some_and(|listing| ever_had(listing, bic.as_str())));
+        let is_its_own = ledger.may_have_reached(bic.as_str(), payee).await?
+            || ledger.banks_with(bic.as_str()).await?.contains(&self.desk.gateway.bank().await?);
         Ok(!is_its_own && ledger.lists(bic.as_str()).await?)
     }
 
@@ -196,7 +197,7 @@ impl Sender {
             (Side::Payer, Some(_)) => Side::Payee,
             (Side::Payee, Some(_)) => Side::Payer,
         };
-        let mut events = desk.gateway.search_so_far(&desk.caller, reference).await?;
+        let mut events = desk.gateway.dealings_so_far(&desk.caller, reference).await?;
         events.retain(|event| {
             delivery.map_or(!event.is_incoming(), |id| event.is_incoming() && event.id() == id)
         });
@@ -240,7 +241,7 @@ impl Sender {
             && [transfer.amount, event.movement.amount]
                 .iter()
                 .any(|&it| message.check_original(&rest, unit, it).is_ok())
-            && desk.named_line(message).is_none_or(|(_, line)| payment.has_line(line))
+            && desk.foreign_line(message, payment).await?.is_none()
             && !self.names_another_bank(message, other).await?)
     }
 }

@@ -7,20 +7,39 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use epochal_iso20022::{Flaw, Ids, Uetr};
-use epochal_protocol::{Hold, MemberId, MovementKind, PaymentId, Position, Reference};
+use epochal_protocol::{Hold, HoldId, MemberId, MovementKind, PaymentId, Position, Reference, Transfer};
 use parking_lot::Mutex;
 
 use crate::error::Error;
-use crate::events::{Cursor, Event};
+use crate::events::{Cursor, Event, Selection};
 use crate::gateway::Gateway;
 
 /// Fewer events than this are read again each time. A payment has two, and a few more if it is recalled.
 const MIN_KEPT_EVENTS: usize = 32;
 const MAX_KEPT: usize = 10_000;
 const PAGE: usize = 1000;
+/// The reason code of a queued payment that counts as one of ISO 20022. Any other is known only from events and statements.
+pub const RTGS: &str = "RTGS";
+
+/// The hold that an event placed. A queued payment [that counts](RTGS) stands for one that was placed and accepted as it settled.
+pub fn offer_in(event: &Event) -> Option<Hold> {
+    if event.movement.kind != MovementKind::NetCredit || event.reason.as_deref() != Some(RTGS) {
+        return event.placed;
+    }
+    let Event { movement, position, time, .. } = *event;
+    let transfer = Transfer {
+        from: movement.from?,
+        to: movement.to?,
+        amount: movement.amount,
+        reference: movement.reference?,
+    };
+    // No true hold has so high a number, and no set has 1,024 payments.
+    let id = HoldId(1 << 63 | position.0 << 10 | u64::from(movement.index));
+    Some(Hold { id, transfer, counter: None, expires: time })
+}
 
 /// The caller's part in a payment. A bank that passes one on has both parts under one UETR.
-#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Side {
     Payer,
@@ -64,7 +83,12 @@ impl Payment {
 
     /// The event that settled it, if one has.
     pub fn acceptance(&self) -> Option<&Event> {
-        self.end.as_deref().filter(|end| end.movement.kind == MovementKind::Accept)
+        self.end.as_deref().filter(|end| end.movement.kind == MovementKind::Accept || self.was_queued())
+    }
+
+    /// Whether it came through the queue. It is then known only once it has settled, and `placed` and `end` are both its credit.
+    pub fn was_queued(&self) -> bool {
+        self.placed.movement.kind == MovementKind::NetCredit
     }
 
     /// Its UETR alone.
@@ -83,7 +107,7 @@ impl Payment {
     }
 }
 
-/// What the bank's events with one reference have come to.
+/// What the bank's events with one reference have come to, apart from plain transfers.
 #[derive(Default)]
 pub struct History {
     /// The last event that it has counted.
@@ -109,9 +133,14 @@ impl History {
     async fn extend(&mut self, gateway: &Gateway, events: Vec<Event>) -> Result<(), Error> {
         let ledger = gateway.ledger();
         for event in events.into_iter().map(Arc::new) {
+            // Whether one is given depends on how the store has indexed it.
+            if event.is_plain_transfer() {
+                self.through = event.cursor;
+                continue;
+            }
             // Another gateway may have stored it. What is read about it must be no older.
             ledger.client().has_seen(event.position);
-            let offer = match event.placed {
+            let offer = match offer_in(&event) {
                 Some(hold) if event.sealed.is_some() && gateway.keeps(event.account).await? => {
                     Some((hold, ledger.bank_of(hold.transfer.from).await?))
                 }
@@ -141,8 +170,8 @@ impl History {
                     side,
                     payer,
                     hold,
+                    end: event.placed.is_none().then(|| event.clone()),
                     placed: event,
-                    end: None,
                     later: Arc::default(),
                 });
             }
@@ -166,9 +195,11 @@ impl Histories {
         reference: Reference,
         look: impl FnOnce(&History) -> T,
     ) -> Result<T, Error> {
-        let bank = gateway.whole_bank();
+        let page = |after, limit| {
+            gateway.stream().page(gateway.whole_bank(), Selection::Dealings(reference), after, limit)
+        };
         if !self.0.lock().contains_key(&reference) {
-            let first = gateway.search_page(bank, reference, Cursor::default(), MIN_KEPT_EVENTS).await?;
+            let first = page(Cursor::default(), MIN_KEPT_EVENTS).await?;
             if first.events.len() < MIN_KEPT_EVENTS {
                 let mut history = History::default();
                 history.extend(gateway, first.events).await?;
@@ -177,7 +208,7 @@ impl Histories {
         }
         let mut history = self.keep(reference).lock_owned().await;
         loop {
-            let events = gateway.search_page(bank, reference, history.through, PAGE).await?.events;
+            let events = page(history.through, PAGE).await?.events;
             let is_last = events.len() < PAGE;
             history.extend(gateway, events).await?;
             if is_last {

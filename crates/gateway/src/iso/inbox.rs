@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::error::Error;
 use crate::events::{Cursor, Event};
 use crate::iso::desk::{Desk, Stop, When};
-use crate::iso::history::{Payment, Side};
+use crate::iso::history::{Payment, RTGS, Side};
 use crate::json::views;
 use crate::order::{Action, Order};
 use crate::tag::{SHARED, WITHHOLDINGS};
@@ -51,13 +51,14 @@ impl Part {
     }
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
 pub struct Inbox {
     messages: Vec<Delivery>,
+    /// The `after` of the next call.
     next: String,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
 struct Delivery {
     /// The message's own id, which names its line of the ledger.
     id: String,
@@ -71,7 +72,7 @@ struct Delivery {
     content: Content,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
 #[serde(untagged)]
 enum Content {
     Message {
@@ -167,6 +168,9 @@ fn may_deliver(event: &Event) -> bool {
     use MovementKind::{Accept, Expire, Hold, Reject};
     match event.movement.kind {
         Accept | Reject | Expire => true,
+        // The credit of a queued payment brings its message, and the debit tells both banks of its end.
+        MovementKind::NetCredit => event.is_incoming() && event.reason.as_deref() == Some(RTGS),
+        MovementKind::NetDebit => event.reason.as_deref() == Some(RTGS),
         kind => {
             event.is_incoming()
                 && (matches!(kind, Hold | MovementKind::Message) || event.movement.original.is_some())
@@ -175,22 +179,22 @@ fn may_deliver(event: &Event) -> bool {
 }
 
 async fn deliver(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
-    use MovementKind::{Accept, Expire, Hold, Reject};
+    use MovementKind::{Accept, Expire, Hold, NetCredit, NetDebit, Reject};
     let Some(reference) = event.movement.reference else { return Ok(None) };
     match (event.movement.kind, event.movement.original) {
         _ if !desk.gateway.keeps(event.account).await? => Ok(None),
-        (Accept | Reject | Expire, _) => ending(desk, event).await,
+        (Accept | Reject | Expire | NetDebit, _) => ending(desk, event).await,
         (_, Some(original)) => Box::pin(returned(desk, event, original)).await,
-        (Hold | MovementKind::Message, _) if desk.gateway.is_lost(event) => {
+        (Hold | NetCredit | MovementKind::Message, _) if desk.gateway.is_lost(event) => {
             Ok(Delivery::withheld(desk, event, "it is sealed to one of the gateway's `lost_keys`"))
         }
-        (kind @ (Hold | MovementKind::Message), _) => {
+        (kind @ (Hold | NetCredit | MovementKind::Message), _) => {
             match desk.details(event)?.map(|opened| opened.map(|details| Message::unpack(&details))) {
                 None | Some(Ok(None)) => Ok(None),
                 Some(Err(why)) => Ok(Delivery::withheld(desk, event, why)),
                 Some(Ok(Some(message))) => {
                     let checked = async {
-                        if kind == Hold {
+                        if kind != MovementKind::Message {
                             offered(desk, event, reference, message?).await
                         } else {
                             Box::pin(said(desk, event, reference, message?)).await
@@ -216,6 +220,13 @@ async fn turn_away(desk: &Desk, event: &Event, flaw: Flaw) -> Result<Option<Deli
         let key = format!("{SHARED}{WITHHOLDINGS}{hold}");
         // If this fails, the hold expires. That is no reason to keep later messages back.
         _ = Box::pin(desk.gateway.submit(&desk.caller, &key, &order, Duration::ZERO)).await;
+    }
+    if event.movement.kind == MovementKind::NetCredit {
+        return Ok(Delivery::withheld(
+            desk,
+            event,
+            format_args!("its money has settled as {}, but {flaw}", event.id()),
+        ));
     }
     Ok(Delivery::withheld(desk, event, flaw))
 }
@@ -280,7 +291,14 @@ async fn offered(
 
 /// The pacs.002 that tells each bank how a payment ended.
 async fn ending(desk: &Desk, event: &Event) -> Result<Option<Delivery>, Error> {
-    let Some(payment) = desk.payment_of(&event.movement, Side::of(event)).await? else { return Ok(None) };
+    let payment = if event.movement.kind == MovementKind::NetDebit {
+        let payment = Box::pin(desk.netted(&event.movement, event.position, Side::of(event))).await?;
+        // A duplicate may have settled in the same set.
+        payment.filter(|payment| payment.placed.sealed == event.sealed)
+    } else {
+        desk.payment_of(&event.movement, Side::of(event)).await?
+    };
+    let Some(payment) = payment else { return Ok(None) };
     // A missing key stops the inbox at a payment's first message, which is this one for its payer.
     let is_first = payment.side == Side::Payer && !desk.gateway.is_lost(&payment.placed);
     match if is_first { desk.ids(&payment).await? } else { desk.told_ids(&payment).await? } {
@@ -313,7 +331,7 @@ async fn returned(desk: &Desk, event: &Event, original: PaymentId) -> Result<Opt
     }
     let reason =
         Reason::new(event.reason.as_deref().unwrap_or("MS03"), "no true pacs.004 came with this return");
-    let days = desk.gateway.ledger().calendar.days().await?;
+    let days = &desk.gateway.ledger().calendar.through(event.time).await?.days;
     let Some(mut message) =
         Transaction::plain_return(&desk.delivery_stamp(event), days, &ids, unit, amount, &reason)
     else {

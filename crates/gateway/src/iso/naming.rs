@@ -7,11 +7,10 @@ use epochal_iso20022::{Bic, Ids, Kind, Transaction, Uetr};
 use epochal_protocol::{MemberId, PaymentId};
 
 use crate::error::Error;
-use crate::events::Cursor;
+use crate::events::{Cursor, Selection};
 use crate::iso::desk::{ORIGINAL_MESSAGE, Stop};
 use crate::iso::history::Side;
 use crate::iso::sender::Sender;
-use crate::ledger::ever_had;
 
 /// The part that a transaction's sender has in the payment, unless it names a delivery.
 pub fn side_of(message: &Transaction) -> Side {
@@ -73,8 +72,7 @@ impl Sender {
         if gateway.ledger().client().seen() < line.position {
             return Ok(None);
         }
-        // A payment, a return or a message is its entry's first movement, and both its sides may be the caller's.
-        let page = gateway.stream().page(caller, None, Cursor::before(line.position), 2).await?;
+        let page = gateway.stream().page(caller, Selection::All, Cursor::before_line(line), 1).await?;
         let event = page.events.into_iter().find(|event| event.id() == line);
         Ok(event.and_then(|event| Uetr::of(event.movement.reference?)))
     }
@@ -85,9 +83,11 @@ impl Sender {
         desk.gateway.refresh_directory().await?;
         let (directory, addressee) =
             (ledger.directory_through(ledger.client().seen()).await?, message.addressee());
-        let banks = (0..).map(MemberId).zip(&directory.members);
-        let banks = banks.filter(|(_, it)| addressee.as_ref().is_none_or(|bic| ever_had(it, bic.as_str())));
-        let possible = Vec::from_iter(banks.map(|(bank, _)| (bank, Uetr::derived(bank, id))));
+        let banks = match &addressee {
+            Some(bic) => ledger.banks_with(bic.as_str()).await?,
+            None => (0..directory.members.len() as u32).map(MemberId).collect(),
+        };
+        let possible = Vec::from_iter(banks.into_iter().map(|bank| (bank, Uetr::derived(bank, id))));
         if let (Some(_), [(_, only)]) = (&addressee, &possible[..]) {
             return Ok(*only);
         }

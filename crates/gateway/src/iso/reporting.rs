@@ -28,7 +28,10 @@ fn end_by(payment: &Payment, when: When) -> Option<&Event> {
 impl Desk {
     /// The pacs.002 with which a payment was accepted or rejected, if it had one that agrees with the ledger.
     pub async fn answer_of(&self, payment: &Payment) -> Result<Option<Transaction>, Error> {
-        let Some(end) = payment.end.as_ref().filter(|end| end.sealed.is_some()) else { return Ok(None) };
+        let Some(end) = payment.end.as_ref().filter(|end| end.sealed.is_some() && !payment.was_queued())
+        else {
+            return Ok(None);
+        };
         let agrees = |answer: &Transaction| match (end.movement.kind, answer.status_code()) {
             (MovementKind::Accept, code) => code == "ACTC" || ACCEPTING.contains(&code),
             _ => answer.reason_code() == end.reason.as_deref(),
@@ -59,7 +62,7 @@ impl Desk {
         let with_posting = |status: Option<Transaction>| status.and_then(|it| Some((it.posting()?, it)));
         if payment.later.last().is_some_and(|&last| last > accepted.position) {
             let (bank, transfer) = (self.gateway.whole_bank(), payment.hold.transfer);
-            for event in self.gateway.search_so_far(bank, transfer.reference).await?.iter().rev() {
+            for event in self.gateway.dealings_so_far(bank, transfer.reference).await?.iter().rev() {
                 if (event.movement.kind, event.movement.from) == (MovementKind::Message, Some(transfer.to))
                     && event.account == payment.placed.account
                     && payment.concerns(event)
@@ -100,14 +103,18 @@ impl Desk {
             (None, _) if !INTERIM.contains(&code) => Err("it may follow only an acceptance, such as ACWP"),
             (None, _) if message.says_more() => Ok(State::Held),
             (None, _) => Err("it is passed on only with a reason"),
-            (Some(MovementKind::Accept), Some(posting)) => Ok(State::Reported(posting)),
-            (Some(MovementKind::Accept), None) => match (code, self.posting(payment, when).await?) {
-                ("RJCT", _) => Err("the payment has settled, and only a pacs.004 gives it back"),
-                ("PDNG", Some((open @ (Posting::Unposted | Posting::Blocked), _))) => {
-                    Ok(State::Reported(open))
+            (Some(MovementKind::Accept | MovementKind::NetCredit), Some(posting)) => {
+                Ok(State::Reported(posting))
+            }
+            (Some(MovementKind::Accept | MovementKind::NetCredit), None) => {
+                match (code, self.posting(payment, when).await?) {
+                    ("RJCT", _) => Err("the payment has settled, and only a pacs.004 gives it back"),
+                    ("PDNG", Some((open @ (Posting::Unposted | Posting::Blocked), _))) => {
+                        Ok(State::Reported(open))
+                    }
+                    _ => Err("the payment has settled, and only ACCC, ACWC, ACWP or BLCK can follow"),
                 }
-                _ => Err("the payment has settled, and only ACCC, ACWC, ACWP or BLCK can follow"),
-            },
+            }
             (Some(_), _) => Err("the payment was rejected, or has expired"),
         })
     }
@@ -146,7 +153,7 @@ impl Sender {
         let is_plain_repeat = self.accepts(&message)
             && !message.says_more()
             && message.objection().is_none()
-            && payment.acceptance().is_some_and(|accepted| accepted.sealed.is_none());
+            && payment.acceptance().is_some_and(|accepted| accepted.sealed.is_none() || payment.was_queued());
         if status.state == State::Rejected || is_plain_repeat {
             return Ok(status);
         }

@@ -8,17 +8,22 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use epochal_iso20022::{Flaw, Message, Stamp, Unreadable, refusal, status_report};
 use epochal_protocol::AccountId;
 use epochal_protocol::limits::MAX_HOLD_SECONDS;
 use serde::Deserialize;
 use tokio::time::Instant;
+use utoipa::IntoParams;
+use utoipa::openapi::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
+use crate::audit::Subject;
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::Gateway;
+use crate::http::Problem;
 use crate::iso::desk::{Checked, Desk, LastUpdate};
 use crate::iso::history::Histories;
 use crate::iso::inbox::{self, Inbox, Part};
@@ -35,13 +40,21 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_INLINE_BYTES: usize = 32 << 10;
 const DEFAULT_WAIT_SECONDS: u32 = 10;
 
+fn declared() -> (Router<Gateway>, OpenApi) {
+    OpenApiRouter::new()
+        .routes(routes!(send_iso20022, receive_iso20022))
+        .routes(routes!(get_camt053))
+        .routes(routes!(get_camt054))
+        .split_for_parts()
+}
+
 /// The paths under `/v1/iso20022`.
 pub fn routes() -> Router<Gateway> {
-    Router::new()
-        .route("/v1/iso20022/messages", post(send).get(receive))
-        .route("/v1/iso20022/accounts/{account}/camt.053", get(report::<true>))
-        .route("/v1/iso20022/accounts/{account}/camt.054", get(report::<false>))
-        .layer(Extension((Checked::default(), Histories::default(), LastUpdate::default())))
+    declared().0.layer(Extension((Checked::default(), Histories::default(), LastUpdate::default())))
+}
+
+pub fn described() -> OpenApi {
+    declared().1
 }
 
 impl FromRequestParts<Gateway> for Desk {
@@ -69,15 +82,36 @@ fn fresh_stamp() -> Stamp {
     Stamp { id: format!("{:x}{random:016x}", time.0), time }
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 struct Sending {
+    /// The account that pays. By default it is the bank's settlement account.
     account: Option<String>,
+    /// How many seconds the payee's bank has to answer a payment.
     expires_in: Option<u32>,
+    /// Whether a pacs.009 needs no acceptance. It then settles at once if it is covered, and otherwise waits in the queue.
+    rtgs: Option<bool>,
+    /// How many seconds to wait for the outcomes: 10 by default, and at most 60.
     wait: Option<u32>,
 }
 
-async fn send(desk: Desk, Options(asked): Options<Sending>, body: Body) -> Result<Response, Error> {
+/// Send an ISO 20022 message
+///
+/// It is a pacs.008, pacs.009, pacs.002, pacs.004, pacs.028, camt.056 or camt.029, of up to 10,000 transactions. Each is known by its UETR or its own id, so the call needs no idempotency key. After `PDNG` or no answer, send the same again.
+#[utoipa::path(post, path = "/v1/iso20022/messages", tag = "iso20022", params(Sending),
+    request_body(content = String, content_type = "application/xml"), responses(
+    (status = 200, description = "A pacs.002 with a status for each transaction", body = String, content_type = "application/xml"),
+    (status = 400, description = "None of it was sent. A pacs.002 says what is wrong with the message, and a problem what is wrong with the query",
+        content((String = "application/xml"), (Problem = "application/json"))),
+    (status = "default", description = "No answer", body = Problem),
+))]
+async fn send_iso20022(
+    desk: Desk,
+    Options(asked): Options<Sending>,
+    Extension(subject): Extension<Subject>,
+    body: Body,
+) -> Result<Response, Error> {
     let account = optional("account", &asked.account, AccountId::parse)?;
     let wait = input::wait(asked.wait.unwrap_or(DEFAULT_WAIT_SECONDS))?;
     let expires_in = asked.expires_in;
@@ -102,25 +136,67 @@ async fn send(desk: Desk, Options(asked): Options<Sending>, body: Body) -> Resul
             return Ok((StatusCode::BAD_REQUEST, xml(refusal)).into_response());
         }
     };
-    let terms = Terms { account, expires_in, until: Instant::now() + wait };
+    let is_rtgs = asked.rtgs == Some(true);
+    if is_rtgs && message.kind == epochal_iso20022::Kind::CustomerTransfer {
+        return Err(Error::Invalid(
+            "rtgs: it is for a pacs.009, and a pacs.008 needs the payee's acceptance".into(),
+        ));
+    }
+    let terms = Terms { account, expires_in, is_rtgs, until: Instant::now() + wait };
+    let kind = message.kind;
+    let each = message.transactions.iter();
+    subject.set_message(kind, each.map(|it| it.as_ref().map_or_else(|it| it.ids.uetr, |it| it.ids().uetr)));
     let statuses = Sender { desk, terms }.send_all(message).await?;
+    subject.set_answered(kind, &statuses);
     Ok(xml(status_report(&fresh_stamp(), &statuses)).into_response())
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 struct Receiving {
+    /// The cursor after which to begin. Without one, it begins with the first message.
     after: Option<String>,
+    /// The most messages to give: 100 by default, and at most 1,000.
     limit: Option<usize>,
+    /// How many seconds to wait for a first message: 0 by default, and at most 60.
     wait: Option<u32>,
+    /// One of several equal parts of the inbox, such as `2/8`. Each has a cursor of its own.
     part: Option<String>,
 }
 
-async fn receive(desk: Desk, Options(asked): Options<Receiving>) -> Result<Json<Inbox>, Error> {
+/// Read the ISO 20022 messages that the bank has received
+///
+/// Store `next` in the same transaction as what you book, and each message counts once.
+#[utoipa::path(get, path = "/v1/iso20022/messages", tag = "iso20022", params(Receiving), responses(
+    (status = 200, description = "A page of messages", body = Inbox),
+    (status = "default", description = "No answer", body = Problem),
+))]
+async fn receive_iso20022(desk: Desk, Options(asked): Options<Receiving>) -> Result<Json<Inbox>, Error> {
     let Receiving { after, limit, wait, part } = asked;
-    let (after, limit, wait) = Page { after, limit, wait }.read(&desk.gateway)?;
+    let (after, limit, wait) = Page { after, limit, wait, through: None }.read(&desk.gateway)?;
     let part = optional("part", &part, Part::parse)?.unwrap_or(Part::WHOLE);
     inbox::read(&desk, part, after, limit, wait).await.map(Json)
+}
+
+/// Get an account's statement, as a camt.053
+#[utoipa::path(get, path = "/v1/iso20022/accounts/{account}/camt.053", tag = "iso20022", params(("account" = String, Path), Period), responses(
+    (status = 200, description = "The document", body = String, content_type = "application/xml",
+        headers(("epochal-mark" = String, description = "The `mark` from which the next one begins"))),
+    (status = "default", description = "No answer", body = Problem),
+))]
+async fn get_camt053(desk: Desk, account: Named, period: Options<Period>) -> Result<Response, Error> {
+    report::<true>(desk, account, period).await
+}
+
+/// Get an account's debits and credits, as a camt.054
+#[utoipa::path(get, path = "/v1/iso20022/accounts/{account}/camt.054", tag = "iso20022", params(("account" = String, Path), Period), responses(
+    (status = 200, description = "The document", body = String, content_type = "application/xml",
+        headers(("epochal-mark" = String, description = "The `mark` from which the next one begins"))),
+    (status = "default", description = "No answer", body = Problem),
+))]
+async fn get_camt054(desk: Desk, account: Named, period: Options<Period>) -> Result<Response, Error> {
+    report::<false>(desk, account, period).await
 }
 
 async fn report<const HAS_BALANCES: bool>(
@@ -128,7 +204,7 @@ async fn report<const HAS_BALANCES: bool>(
     Named(account): Named,
     Options(period): Options<Period>,
 ) -> Result<Response, Error> {
-    let (account, period) = (field("account", &account, AccountId::parse)?, period.read()?);
-    let (parts, mark) = statements::write(desk, account, period, HAS_BALANCES).await?;
+    let account = field("account", &account, AccountId::parse)?;
+    let (parts, mark) = statements::write(desk, account, &period, HAS_BALANCES).await?;
     Ok(([("epochal-mark", mark.to_string())], crate::http::streamed(XML, parts).await?).into_response())
 }

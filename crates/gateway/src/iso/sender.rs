@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochal_iso20022::{Flaw, Ids, Kind, Reason, Stamp, State, Status, Transaction};
-use epochal_protocol::{AccountId, PaymentId, Refusal};
+use epochal_protocol::{AccountId, PaymentId, Refusal, Time};
 use tokio::time::Instant;
 
 use crate::error::Error;
@@ -19,6 +19,8 @@ pub struct Terms {
     pub account: Option<AccountId>,
     /// For how long after its message's own time a payment may settle.
     pub expires_in: Option<u32>,
+    /// Whether a pacs.009 is queued, where it would otherwise be held.
+    pub is_rtgs: bool,
     /// When to stop waiting for outcomes.
     pub until: Instant,
 }
@@ -47,7 +49,8 @@ fn reason_for(refusal: Refusal) -> Reason {
         Refusal::ReturnTooLarge => "AM09",
         Refusal::Late => "AB03",
         Refusal::HoldTooLong => "DT01",
-        Refusal::PayeeBacklog => "AB08",
+        Refusal::PayeeBacklog | Refusal::PayeeSignedOff => "AB08",
+        Refusal::AboveLargestAmount => "AM02",
         Refusal::PayeeRemoved => "CNOR",
         _ => "NARR",
     };
@@ -136,9 +139,15 @@ impl Sender {
     /// Fails if a payment or a return must not settle yet.
     pub async fn check_due(&self, message: &Transaction) -> Result<(), Stop> {
         let calendar = &self.desk.gateway.ledger().calendar;
-        match message.earliest(calendar.days().await?)? {
-            Some((time, early)) if !calendar.has_reached(time, self.terms.until).await? => Err(early.into()),
-            _ => Ok(()),
+        let kept = calendar.through(Time(0)).await?;
+        let Some((_, early)) = message.earliest(&kept.days)?.filter(|(time, _)| *time > kept.reached) else {
+            return Ok(());
+        };
+        let time_by = |days: &_| message.earliest(days).ok().flatten().map_or(Time(0), |(time, _)| time);
+        if Box::pin(calendar.has_reached(time_by, self.terms.until)).await? {
+            Ok(())
+        } else {
+            Err(early.into())
         }
     }
 

@@ -6,18 +6,21 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use epochal_iso20022::{Flaw, Kind, Message, Refused, State, Status, Transaction};
-use epochal_protocol::{AccountId, Currency, UNTIL_DEADLINE};
+use epochal_protocol::limits::MAX_HOLD_SECONDS;
+use epochal_protocol::{
+    AccountId, Currency, MemberDirectory, MemberId, PaymentId, SettlementAccount, UNTIL_DEADLINE,
+};
 use futures_util::future::try_join_all;
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
 use crate::error::Error;
 use crate::iso::desk::{ORIGINAL_MESSAGE, Stop, When};
-use crate::iso::history::Payment;
+use crate::iso::history::{Payment, RTGS};
 use crate::iso::rejections::{payment_key, return_key};
 use crate::iso::sender::{Fate, Sender, declined, pending, status_of};
 use crate::ledger::TIMEOUT;
-use crate::order::{self, Action, Money, Order, Payee};
+use crate::order::{self, Action, Money, Order, Payee, Treasury};
 
 /// How long the other bank has to answer a payment with no time limit, which is enough for it to restart or fail over.
 const DEFAULT_HOLD_SECONDS: u32 = 3600;
@@ -99,21 +102,35 @@ impl Sender {
                 }
                 order => order?,
             };
-            self.submit(&key, &order).await.map_err(Stop::of_order)
+            desk.gateway.submit(&desk.caller, &key, &order, self.wait()).await.map_err(Stop::of_order)
         };
-        let fate = match Stop::verdict(sent.await)? {
+        let sent = Stop::verdict(sent.await)?;
+        if let Some((transfer, queued)) = sent.as_ref().ok().and_then(order::Status::queued) {
+            return Box::pin(self.settle_queued(ids, transfer, queued)).await;
+        }
+        let fate = match sent.map(|status| status.state) {
             Ok(outcome @ order::State::Pending) => return Ok(status_of(ids, outcome, State::Held)),
             Ok(outcome @ order::State::Done(logged)) => {
-                desk.checked.remember(logged.position, ids.clone());
+                desk.checked.remember(PaymentId { position: logged.position, index: 0 }, ids.clone());
                 return Ok(status_of(ids, outcome, State::Held));
             }
             Ok(failed) => Fate::Ordered(failed),
-            Err(flaw) => self.reject(&key, flaw, Box::pin(self.could_pay(message.currency())).await?).await?,
+            Err(flaw) => self.reject(&key, flaw, Box::pin(self.could_pay(Some(&message))).await?).await?,
         };
         // It may have been sent before, in another message or under another directory.
         desk.gateway.catch_up().await?;
         match desk.sent_so_far(uetr).await? {
             Some(payment) => self.repeat(&message, &payment).await,
+            None if matches!(fate, Fate::Ordered(order::State::Done(_))) => {
+                let order = desk.gateway.status(&desk.caller, &key, self.wait()).await?;
+                let Some((transfer, queued)) = order.as_ref().and_then(order::Status::queued) else {
+                    return fate.status_unless_done(ids);
+                };
+                if !Box::pin(self.was_queued(&message, queued)).await? {
+                    return Err(reused(&message).into());
+                }
+                Box::pin(self.settle_queued(ids, transfer, queued)).await
+            }
             None => fate.status_unless_done(ids),
         }
     }
@@ -131,7 +148,10 @@ impl Sender {
                 Err(Stop::Flaw(_)) => Err(declined(objection, false)),
                 status => status,
             },
-            None => Err(declined(objection, order.is_some_and(|it| it.state == order::State::Pending))),
+            None => Err(declined(
+                objection,
+                order.is_some_and(|it| it.state == order::State::Pending || it.queued().is_some()),
+            )),
         }
     }
 
@@ -142,7 +162,7 @@ impl Sender {
         let minor_units = message.minor_units(desk.unit(currency).await.map_err(no_currency)?)?;
         let from = match self.terms.account {
             Some(account) => account,
-            None => self.settlement_account(currency).await.map_err(no_currency)?,
+            None => self.settlement_account(message, currency).await.map_err(no_currency)?,
         };
         let ledger = desk.gateway.ledger();
         ledger.own_account(&desk.caller, from).await.map_err(Stop::of_order)?;
@@ -157,12 +177,26 @@ impl Sender {
         let to = ledger.account_at(payee.as_str(), currency).await;
         let to = to.map_err(|error| Stop::blaming(error, |why| message.flaw("CNOR", element, why)))?;
         let payer = desk.listed_bank(from, When::Now).await?;
-        if payer == payee {
-            return Err(message.flaw("RC01", element, "it is the sending bank itself").into());
+        if desk.gateway.keeps(to).await? {
+            let problem =
+                "it is the sending member itself, or a bank that this sponsors, so book the payment there";
+            return Err(message.flaw("RC01", element, problem).into());
         }
         message.address(&payer, &payee)?;
-        let deadline = message.time_limit(self.terms.expires_in)?;
+        let schemes_limit = ledger.directory().await?.scheme.time_limit.filter(|_| !self.terms.is_rtgs);
+        let deadline = message.time_limit(self.terms.expires_in, schemes_limit)?;
         self.check_due(message).await?;
+        if self.terms.is_rtgs {
+            let queue = Treasury::Queue {
+                from,
+                to: Payee::Account(to),
+                money: Money { minor_units, currency },
+                reference: Some(message.uetr().reference()),
+                seconds: if deadline.is_some() { MAX_HOLD_SECONDS } else { DEFAULT_HOLD_SECONDS },
+            };
+            let (reason, details) = (Some(RTGS.into()), Some(message.pack()?));
+            return Ok(Order { reason, details, deadline, ..Action::Treasury(queue).into() });
+        }
         let action = Action::Hold {
             from,
             to: Payee::Account(to),
@@ -174,10 +208,11 @@ impl Sender {
     }
 
     /// False if the paying account is known not to be the caller's. A payment that cannot be read has any settlement account.
-    async fn could_pay(&self, currency: Option<Currency>) -> Result<bool, Error> {
+    async fn could_pay(&self, message: Option<&Transaction>) -> Result<bool, Error> {
         let (ledger, bank) = (self.desk.gateway.ledger(), self.desk.gateway.bank().await?);
         let directory = ledger.directory_through(ledger.client().seen()).await?;
-        let listed = directory.member(bank).map_or(&[][..], |listing| &listing.accounts);
+        let (listed, currency) =
+            (paying_accounts(&directory, bank, message), message.and_then(Transaction::currency));
         let accounts = match self.terms.account {
             Some(account) => vec![account],
             None => listed
@@ -198,10 +233,14 @@ impl Sender {
         Ok(accounts.is_empty())
     }
 
-    async fn settlement_account(&self, currency: Currency) -> Result<AccountId, Error> {
+    async fn settlement_account(
+        &self,
+        message: &Transaction,
+        currency: Currency,
+    ) -> Result<AccountId, Error> {
         let bank = self.desk.gateway.bank().await?;
         let listed = self.desk.gateway.ledger().consult(|directory| {
-            let mut accounts = directory.member(bank).into_iter().flat_map(|listing| &listing.accounts);
+            let mut accounts = paying_accounts(directory, bank, Some(message)).iter();
             let none = || format!("this bank has listed no settlement account in {currency}");
             Ok(accounts.find(|listed| listed.currency == currency).ok_or_else(none)?.account)
         });
@@ -248,6 +287,23 @@ impl Sender {
             _ => {}
         }
         Err(flaw.into())
+    }
+}
+
+/// The accounts of the bank's indirect participant that a payment is from, or else the bank's own.
+fn paying_accounts<'a>(
+    directory: &'a MemberDirectory,
+    bank: MemberId,
+    message: Option<&Transaction>,
+) -> &'a [SettlementAccount] {
+    let scheme = &directory.scheme;
+    let named = message.filter(|_| !scheme.participants.is_empty()).and_then(Transaction::first_agent);
+    // As for a payee, a branch that nobody has means its head office.
+    let named =
+        named.map(|bic| if directory.reach(bic.as_str()).is_some() { bic } else { bic.head_office() });
+    match named.and_then(|bic| scheme.participant(bic.as_str())).filter(|it| it.sponsor == bank) {
+        Some(participant) => &participant.accounts,
+        None => directory.member(bank).map_or(&[], |listing| &listing.accounts),
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use epochal_client::Period;
 use epochal_iso20022::{Booking, Report, Stamp, Transaction};
 use epochal_protocol::{AccountId, Line, Mark, MovementKind, PaymentId};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -11,21 +10,23 @@ use crate::error::Error;
 use crate::gateway::lines_of;
 use crate::iso::desk::{Desk, Stop};
 use crate::iso::history::Side;
+use crate::json::accounts::{Period, Proved};
 
 /// The camt.053 or else the camt.054 in parts, and the mark at which it ends.
 pub async fn write(
     desk: Desk,
     account: AccountId,
-    asked: Period,
+    asked: &Period,
     has_balances: bool,
-) -> Result<(impl Stream<Item = Result<Vec<u8>, Error>>, Mark), Error> {
+) -> Result<(impl Stream<Item = Result<Vec<u8>, Error>> + use<>, Mark), Error> {
     let Desk { gateway, caller, .. } = &desk;
     gateway.catch_up().await?;
-    let period = gateway.statement(caller, account, asked).await?;
+    let Proved { period, since, page } = asked.prove(gateway, caller, account).await?;
     let (_, currency) = gateway.ledger().own_account(caller, account).await?;
-    let (unit, days) = (desk.unit(currency).await?, gateway.ledger().calendar.days().await?);
+    let (unit, days) =
+        (desk.unit(currency).await?, gateway.ledger().calendar.through(period.time).await?.days.clone());
     let (mut report, mut first) =
-        (Report::new(account, unit, days, period.opening, period.opening_held), None);
+        (Report::new(account, unit, days, period.opening, period.opening_held).on(page), None);
     let counting = lines_of(period.clone()).try_for_each(|lines| {
         first = first.or(lines.first().map(|line| line.time));
         lines.iter().for_each(|line| report.count(&line.movement));
@@ -35,8 +36,11 @@ pub async fn write(
     // The messages come from the stream, which must have every line of the statement.
     gateway.catch_up().await?;
 
-    let times = [asked.since.or(first).unwrap_or(period.time), period.time];
-    let identity = format!("{has_balances} {account} {} {times:?}", period.start);
+    let times = [since.or(first).unwrap_or(period.time), period.time];
+    let identity = match page {
+        Some(page) => format!("{has_balances} {account} {} {}", page.date, page.number),
+        None => format!("{has_balances} {account} {} {times:?}", period.start),
+    };
     let stamp =
         Stamp { id: blake3::hash(identity.as_bytes()).to_hex()[..32].into(), time: epochal_client::now() };
     let frame = if has_balances {
@@ -73,6 +77,9 @@ async fn booking(
     let side = |payer| if payer == Some(account) { Side::Payer } else { Side::Payee };
     let found = match (movement.kind, movement.reference, movement.original) {
         (MovementKind::Accept, ..) => desk.payment_of(&movement, side(movement.from)).await?,
+        (MovementKind::NetCredit | MovementKind::NetDebit, ..) => {
+            Box::pin(desk.netted(&movement, position, side(movement.from))).await?
+        }
         (_, hint, Some(original)) => Box::pin(desk.settled_as(original, hint, side(movement.to))).await?,
         _ => None,
     };

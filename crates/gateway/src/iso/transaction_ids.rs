@@ -12,8 +12,9 @@ use futures_util::future::try_join_all;
 use tokio::time::Instant;
 
 use crate::error::Error;
-use crate::events::{Cursor, Event};
+use crate::events::{Cursor, Event, Selection};
 use crate::iso::desk::Desk;
+use crate::iso::history::offer_in;
 use crate::store::keys::count;
 use crate::store::records::Records;
 
@@ -44,7 +45,7 @@ impl Desk {
 async fn update(desk: &Desk, records: &Records) -> Result<(), Error> {
     let mut after = Cursor(count(records.get(&[]).await?)?);
     loop {
-        let page = desk.gateway.stream().page(desk.gateway.whole_bank(), None, after, PAGE).await?;
+        let page = desk.gateway.stream().page(desk.gateway.whole_bank(), Selection::All, after, PAGE).await?;
         let mut rows = Vec::new();
         for event in &page.events {
             rows.extend(row_of(desk, event).await?);
@@ -62,7 +63,7 @@ async fn update(desk: &Desk, records: &Records) -> Result<(), Error> {
 }
 
 async fn row_of(desk: &Desk, event: &Event) -> Result<Option<Vec<u8>>, Error> {
-    let Some(hold) = event.placed.filter(|_| event.is_incoming()) else { return Ok(None) };
+    let Some(hold) = offer_in(event).filter(|_| event.is_incoming()) else { return Ok(None) };
     if !desk.gateway.keeps(event.account).await? {
         return Ok(None);
     }

@@ -3,8 +3,10 @@
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
+use epochal_client::ProvedPeriod;
 use epochal_input::parse_time;
-use epochal_protocol::AccountId;
+use epochal_iso20022::DayPage;
+use epochal_protocol::{AccountId, Time};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -13,9 +15,10 @@ use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::{Balance, Gateway, lines_of};
 use crate::http::{Problem, streamed_list};
-use crate::json::events::{MAX_PAGE, Part, limit};
-use crate::json::input::{Named, Options, field, optional};
+use crate::json::events::{Part, limit};
+use crate::json::input::{self, MAX_PAGE, Named, Options, field, optional};
 use crate::json::views::{self, Movement};
+use crate::scheme::closings::EndedDay;
 
 /// An account. Amounts are in major units.
 #[derive(Serialize, ToSchema)]
@@ -129,10 +132,51 @@ pub struct Period {
     until: Option<String>,
     /// The `mark` of an earlier statement, after which this one begins. Without one or `since`, it has the account's whole history.
     mark: Option<String>,
+    /// The date of a business day that has ended, in place of those three. Its statement comes in pages of about 10,000 lines.
+    day: Option<String>,
+    /// Which page of that day, from 1.
+    page: Option<usize>,
+}
+
+/// The part of an account's history that a statement has.
+pub struct Proved {
+    pub period: ProvedPeriod,
+    /// The first moment that it covers, if that was asked for.
+    pub since: Option<Time>,
+    pub page: Option<DayPage>,
 }
 
 impl Period {
-    pub fn read(&self) -> Result<epochal_client::Period, Error> {
+    pub async fn prove(&self, gateway: &Gateway, caller: &Caller, id: AccountId) -> Result<Proved, Error> {
+        let Some(date) = optional("day", &self.day, input::date)? else {
+            if self.page.is_some() {
+                return Err(Error::Invalid("page: only the statement of a `day` has pages".into()));
+            }
+            let asked = self.read()?;
+            return Ok(Proved {
+                period: gateway.statement(caller, id, asked).await?,
+                since: asked.since,
+                page: None,
+            });
+        };
+        if self.since.is_some() || self.until.is_some() || self.mark.is_some() {
+            return Err(Error::Invalid("day: give it without `since`, `until` and `mark`".into()));
+        }
+        gateway.ledger().own_account(caller, id).await?;
+        gateway.stream().draw_level().await?;
+        let (times, is_over) = gateway.ledger().calendar.day(date).await?;
+        if !is_over {
+            let [since, until] = [times.start, times.end].map(views::time);
+            return Err(Error::Invalid(format!(
+                "day: {date} does not end before {until}; wait for that at /v1/days/{date}, or ask for since={since}"
+            )));
+        }
+        let (since, day) = (Some(times.start), EndedDay::new(gateway.ledger(), date, times).await?);
+        let (period, page) = gateway.closings().page(id, &day, self.page.unwrap_or(1)).await?;
+        Ok(Proved { period, since, page: Some(page) })
+    }
+
+    fn read(&self) -> Result<epochal_client::Period, Error> {
         let mark = optional("mark", &self.mark, str::parse)?.unwrap_or_default();
         // In a URL, the plus sign of an offset reads as a space unless it was escaped.
         let time =
@@ -153,7 +197,25 @@ pub struct Statement {
     closing: String,
     /// Where it ends. Keep it for the next statement.
     mark: String,
+    /// It is there if a `day` was asked for. The balances and the mark are then those of the page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    day: Option<Page>,
     lines: Vec<Line>,
+}
+
+/// Which part of which business day a statement is.
+#[derive(Serialize, ToSchema)]
+#[schema(as = StatementPage)]
+struct Page {
+    #[schema(format = Date)]
+    date: String,
+    /// The statement's number, which is one above the day before's.
+    sequence: u32,
+    /// From 1.
+    page: usize,
+    /// How many the day has.
+    pages: usize,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -176,7 +238,7 @@ pub async fn get_statement(
     Options(period): Options<Period>,
 ) -> Result<Response, Error> {
     let id = field("account", &account, AccountId::parse)?;
-    let period = gateway.statement(&caller, id, period.read()?).await?;
+    let Proved { period, page, .. } = period.prove(&gateway, &caller, id).await?;
     let currency = gateway.ledger().currency(gateway.ledger().own_account(&caller, id).await?.1).await?;
     let totals = Statement {
         account: id.printed(),
@@ -184,6 +246,12 @@ pub async fn get_statement(
         opening: currency.format(period.opening.into()),
         closing: currency.format(period.closing.into()),
         mark: period.mark.to_string(),
+        day: page.map(|DayPage { date, number, count }| Page {
+            date: date.to_string(),
+            sequence: DayPage::sequence(date),
+            page: number,
+            pages: count,
+        }),
         lines: Vec::new(),
     };
     let view = move |line: epochal_protocol::Line| Line {

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use axum::Json;
+use axum::Extension;
 use axum::extract::{Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::audit::Subject;
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::{Gateway, SHARED};
@@ -18,6 +21,8 @@ use crate::order::Grouping;
 
 const MAX_PAYMENTS: usize = 10_000;
 const MAX_BODY_BYTES: usize = 8 << 20;
+/// Most answers take less.
+const ANSWER_BYTES: usize = 352;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Deserialize, ToSchema)]
@@ -35,7 +40,8 @@ pub struct KeyedPayment {
     payment: NewPayment,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it only describes the answer, which is written in parts")]
 pub struct Batch {
     /// One for each payment, in the same order.
     answers: Vec<BatchAnswer>,
@@ -93,27 +99,35 @@ pub async fn pay_all(
     State(gateway): State<Gateway>,
     caller: Caller,
     Options(BatchOptions { wait, mixed }): Options<BatchOptions>,
+    Extension(subject): Extension<Subject>,
     request: Request,
-) -> Result<Json<Batch>, Error> {
+) -> Result<impl IntoResponse, Error> {
     let wait = input::wait(wait.unwrap_or(DEFAULT_WAIT_SECONDS))?;
     let NewBatch { payments } = input::object(request, MAX_BODY_BYTES, BODY_TIMEOUT).await?;
     if !(1..=MAX_PAYMENTS).contains(&payments.len()) {
         return Err(Error::Invalid(format!("payments: a batch has 1 to {MAX_PAYMENTS}")));
     }
+    subject.set_batch(payments.iter().map(|it| &*it.key));
     let read = async |KeyedPayment { key, payment }| {
         check_key(&key)?;
         Ok::<_, Error>((key, payment.into_order(&gateway).await?))
     };
     let (mut orders, mut flaws) = (Vec::with_capacity(payments.len()), Vec::with_capacity(payments.len()));
-    for order in mostly_ready(payments.into_iter().map(read)).await {
+    for order in mostly_ready(payments.len(), payments.into_iter().map(read)).await {
         flaws.push(order.map(|order| orders.push(order)).err());
     }
     let grouping = if mixed == Some(true) { Grouping::Mixed } else { Grouping::ByPayee };
     let mut statuses = gateway.submit_all(&caller, orders, grouping, wait).await.into_iter();
-    let mut answers = Vec::with_capacity(flaws.len());
+    // Each answer is written as it is made, while its parts are still in the processor's cache.
+    let mut body = Vec::with_capacity(ANSWER_BYTES * flaws.len());
+    body.extend(br#"{"answers":["#);
     for flaw in flaws {
         let status = flaw.map_or_else(|| statuses.next().expect("each order has a status"), Err);
-        answers.push(async { Answer::new(&gateway, status?, false).await }.await.into());
+        let answer = BatchAnswer::from(async { Answer::new(&gateway, status?, false).await }.await);
+        serde_json::to_writer(&mut body, &answer).expect("it has only strings for keys");
+        body.push(b',');
     }
-    Ok(Json(Batch { answers }))
+    body.pop();
+    body.extend(b"]}");
+    Ok(([(CONTENT_TYPE, "application/json")], body))
 }

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use epochal_input::parse_reference;
-use epochal_protocol::{AccountId, HoldId};
+use epochal_protocol::{AccountId, Date, HoldId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -20,11 +20,11 @@ use crate::error::Error;
 use crate::events::{self, Cursor, gaps};
 use crate::gateway::Gateway;
 use crate::http::{Problem, streamed_list};
-use crate::json::input::{self, Options, field, number, optional};
+use crate::json::input::{self, MAX_PAGE, Options, field, number, optional};
 use crate::json::views::{self, Movement};
+use crate::scheme::days::{self, Day};
 
 const DEFAULT_PAGE: usize = 100;
-pub const MAX_PAGE: usize = 1000;
 
 /// Something that happened to one of the caller's accounts. Its `id` and its `account` together name it for good.
 #[derive(Serialize, ToSchema)]
@@ -101,6 +101,10 @@ pub struct Events {
     events: Vec<Event>,
     /// The `after` of the next page. Store it together with what you did about these events.
     next: String,
+    /// The day that `through` names, once it is over and you have had all its events. The page then has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    day_end: Option<Day>,
 }
 
 impl Events {
@@ -108,6 +112,7 @@ impl Events {
         Ok(Json(Self {
             events: Event::all(gateway, &page.events).await?,
             next: page.next.shown(gateway.network()),
+            day_end: None,
         }))
     }
 }
@@ -133,6 +138,8 @@ pub struct Page {
     pub limit: Option<usize>,
     /// How many seconds to wait for a first event: 0 by default, and at most 60.
     pub wait: Option<u32>,
+    /// A business day, such as `2027-01-31`. No later day's events are given, and the page after the last of this one has `day_end`.
+    pub through: Option<String>,
 }
 
 impl Page {
@@ -154,12 +161,64 @@ pub async fn list_events(
     Options(asked): Options<Page>,
 ) -> Result<Json<Events>, Error> {
     let (after, limit, wait) = asked.read(&gateway)?;
-    let mut page = gateway.events(&caller, after, limit, wait).await?;
+    match optional("through", &asked.through, input::date)? {
+        None => Events::new(&gateway, read_page(&gateway, &caller, after, limit, wait).await?).await,
+        Some(date) => Box::pin(read_day(&gateway, &caller, date, (after, limit, wait))).await,
+    }
+}
+
+/// The next page of the events up to a day's end, or else that end once it has come.
+async fn read_day(
+    gateway: &Gateway,
+    caller: &Caller,
+    date: Date,
+    (after, limit, wait): (Cursor, usize, Duration),
+) -> Result<Json<Events>, Error> {
+    // It also says whether it has left out any of a later day.
+    let read = async |wait| {
+        let mut page = read_page(gateway, caller, after, limit, wait).await?;
+        let Some(last) = page.events.last() else { return Ok::<_, Error>((page, false)) };
+        let end = gateway.ledger().calendar.through(last.time).await?.days.period_of(date).end;
+        let cut = page.events.iter().position(|event| event.time >= end);
+        if let Some(cut) = cut {
+            page.events.truncate(cut);
+            page.next = page.events.last().map_or(after, |event| event.cursor);
+        }
+        Ok((page, cut.is_some()))
+    };
+    let first = tokio::select! {
+        biased;
+        page = read(wait) => Some(page?),
+        ended = days::await_end(gateway, date) => ended.map(|()| None)?,
+    };
+    let (page, has_ended) = match first {
+        Some((page, is_cut)) if is_cut || !page.events.is_empty() => (page, is_cut),
+        Some(empty) if !gateway.ledger().calendar.day(date).await?.1 => empty,
+        // Only a page that is read after the day's end shows that nothing of the day is left.
+        _ => (read(Duration::ZERO).await?.0, true),
+    };
+    let is_last = has_ended && page.events.is_empty();
+    let mut page = Events::new(gateway, page).await?;
+    if is_last {
+        let day = Day::read(gateway, caller, date, Duration::ZERO, AccountId(0)).await?;
+        page.day_end = Some(day).filter(|day| day.is_over);
+    }
+    Ok(page)
+}
+
+async fn read_page(
+    gateway: &Gateway,
+    caller: &Caller,
+    after: Cursor,
+    limit: usize,
+    wait: Duration,
+) -> Result<events::Events, Error> {
+    let mut page = gateway.events(caller, after, limit, wait).await?;
     if page.events.is_empty() || (wait.is_zero() && page.events.len() < limit) {
-        gateway.catch_up_for(&caller).await?;
-        let is_at_gap = !page.events.is_empty()
-            && gateway.stream().gaps(&caller).await?.after(page.next).next().is_some();
-        match gateway.events(&caller, page.next, limit - page.events.len(), Duration::ZERO).await {
+        gateway.catch_up_for(caller).await?;
+        let is_at_gap =
+            !page.events.is_empty() && gateway.stream().gaps(caller).await?.after(page.next).next().is_some();
+        match gateway.events(caller, page.next, limit - page.events.len(), Duration::ZERO).await {
             // The next call is told of the gap, once the caller has the events before it.
             Err(Error::Invalid(_)) if is_at_gap => {}
             rest => {
@@ -169,7 +228,7 @@ pub async fn list_events(
             }
         }
     }
-    Events::new(&gateway, page).await
+    Ok(page)
 }
 
 #[derive(Deserialize, IntoParams)]

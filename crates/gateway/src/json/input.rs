@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
+use epochal_protocol::Date;
 use serde::de::DeserializeOwned;
 
 use crate::error::Error;
@@ -14,6 +15,8 @@ use crate::http::read_body;
 const MAX_BODY_BYTES: usize = 32 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_WAIT_SECONDS: u32 = 60;
+/// The most items in one page of a list.
+pub const MAX_PAGE: usize = 1000;
 
 /// The body, whatever type it claims to have. An empty one stands for `{}`.
 pub struct Body<T>(pub T);
@@ -91,4 +94,11 @@ pub fn wait(seconds: u32) -> Result<Duration, Error> {
         0..=MAX_WAIT_SECONDS => Ok(Duration::from_secs(seconds.into())),
         _ => Err(Error::Invalid(format!("wait: it is at most {MAX_WAIT_SECONDS} seconds"))),
     }
+}
+
+/// A date that no time zone takes beyond the year 9999.
+pub fn date(text: &str) -> Result<Date, String> {
+    const YEAR_9000: Date = Date(2_567_655);
+    text.parse()
+        .and_then(|date| if date < YEAR_9000 { Ok(date) } else { Err(format!("`{text}` is too far ahead")) })
 }

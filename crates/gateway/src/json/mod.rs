@@ -6,6 +6,7 @@ pub mod events;
 pub mod input;
 mod orders;
 mod routes;
+mod treasury;
 pub mod views;
 
-pub use routes::{openapi, routes};
+pub use routes::{described, routes};

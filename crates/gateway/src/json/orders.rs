@@ -120,9 +120,9 @@ pub struct Order {
     key: String,
     kind: Kind,
     status: OrderStatus,
-    /// The payer's account. For an acceptance or a rejection, this and the next four are the hold's.
+    /// The payer's account. For an acceptance or a rejection, this and the next four are the hold's, and for a cancellation or an approval the payment's. It is `issuer` for new money.
     from: String,
-    /// The payee's account.
+    /// The payee's account. It is `issuer` for a redemption.
     to: String,
     amount: String,
     currency: String,
@@ -216,8 +216,8 @@ impl Answer {
             key,
             kind,
             status,
-            from: transfer.from.printed(),
-            to: transfer.to.printed(),
+            from: views::party(transfer.from),
+            to: views::party(transfer.to),
             amount,
             currency: currency.to_string(),
             reference: views::reference(transfer.reference),
@@ -273,14 +273,14 @@ impl Patience {
 
 #[derive(IntoParams)]
 #[into_params(names("Idempotency-Key"), parameter_in = Header)]
-struct IdempotencyKey(
+pub struct IdempotencyKey(
     /// Your own name for this order, in 1 to 255 characters of ASCII. However often you repeat the call, the order is carried out once.
     String,
 );
 
 /// All of an order's request but its path and its body.
 pub struct Call {
-    gateway: Gateway,
+    pub gateway: Gateway,
     caller: Caller,
     key: IdempotencyKey,
     patience: Patience,
@@ -314,7 +314,7 @@ pub fn check_is_bare(key: &str) -> Result<(), Error> {
 }
 
 impl Call {
-    async fn submit(self, order: order::Order) -> Result<Answer, Error> {
+    pub async fn submit(self, order: order::Order) -> Result<Answer, Error> {
         let order = order::Order { is_new: self.patience.new == Some(true), ..order };
         let (wait, wants_receipt) = self.patience.read()?;
         let status = self.gateway.submit(&self.caller, &self.key.0, &order, wait).await?;
@@ -322,7 +322,7 @@ impl Call {
     }
 }
 
-fn payee(text: &str) -> Result<Payee, String> {
+pub fn payee(text: &str) -> Result<Payee, String> {
     match (long_bic(text), AccountId::parse(text)) {
         (Some(bic), _) => Ok(Payee::Bic(bic)),
         (None, account) => account.map(Payee::Account).map_err(|why| format!("it is not a BIC, and {why}")),

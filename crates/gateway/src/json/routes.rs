@@ -1,15 +1,13 @@
 //! The table of routes, and the description that is made from it.
 
 use axum::Router;
-use axum::http::header::CONTENT_TYPE;
-use axum::routing::get;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{Info, OpenApi};
+use utoipa::openapi::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::gateway::Gateway;
-use crate::json::{accounts, batches, events, orders};
+use crate::json::{accounts, batches, events, orders, treasury};
+use crate::scheme::{days, directory};
 
 /// The schemas that only a shared list of responses names, which the routes do not gather.
 #[derive(utoipa::OpenApi)]
@@ -26,6 +24,11 @@ fn declared() -> (Router<Gateway>, OpenApi) {
         .routes(routes!(orders::send_message))
         .routes(routes!(orders::get_order, orders::call_off))
         .routes(routes!(batches::pay_all))
+        .routes(routes!(treasury::queue, treasury::list_queue))
+        .routes(routes!(treasury::cancel))
+        .routes(routes!(treasury::issue))
+        .routes(routes!(treasury::redeem))
+        .routes(routes!(treasury::approve))
         .routes(routes!(accounts::list_accounts))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::get_statement))
@@ -33,27 +36,17 @@ fn declared() -> (Router<Gateway>, OpenApi) {
         .routes(routes!(events::list_events))
         .routes(routes!(events::stream_events))
         .routes(routes!(events::search))
+        .routes(routes!(days::get_day))
+        .routes(routes!(directory::get_directory))
+        .routes(routes!(directory::sign_off))
+        .routes(routes!(directory::sign_on))
         .split_for_parts()
 }
 
 pub fn routes() -> Router<Gateway> {
-    declared().0.route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], openapi())))
+    declared().0
 }
 
-/// The OpenAPI description of the JSON API.
-pub fn openapi() -> String {
-    let (_, mut api) = declared();
-    api.info = Info::new("Epochal gateway", "1");
-    api.info.description =
-        Some("Payments in plain JSON. The gateway has verified the proof of every answer.".into());
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    api.components.get_or_insert_default().add_security_scheme("token", bearer);
-    api.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
-    api.to_pretty_json().expect("it has only strings for keys") + "\n"
-}
-
-#[test]
-fn the_published_description_is_that_of_the_code() {
-    let published = std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/openapi.json")).unwrap();
-    assert!(published == openapi(), "run `epochal gateway --openapi > crates/gateway/openapi.json`");
+pub fn described() -> OpenApi {
+    declared().1
 }

@@ -8,14 +8,20 @@ use epochal_protocol::{AccountId, CurrencyStatus, PaymentId, Position, Reference
 use serde::Serialize;
 use utoipa::ToSchema;
 
+/// What stands for the payer of new money, and for the payee of redeemed money.
+pub const ISSUER: &str = "issuer";
+
+pub fn party(account: AccountId) -> String {
+    if account == AccountId::REDEEMED { ISSUER.into() } else { account.printed() }
+}
+
 pub fn time(time: Time) -> String {
     humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(time.0)).to_string()
 }
 
 /// With the hyphens of a UUID.
 pub fn reference(reference: Reference) -> String {
-    let digits = reference.to_string();
-    [&digits[..8], &digits[8..12], &digits[12..16], &digits[16..20], &digits[20..]].join("-")
+    uuid::Uuid::from_bytes(reference.0).hyphenated().encode_lower(&mut uuid::Uuid::encode_buffer()).to_owned()
 }
 
 pub fn receipt(receipt: &epochal_protocol::Receipt) -> String {

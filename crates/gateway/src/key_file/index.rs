@@ -3,12 +3,12 @@
 //! The runs' names mean nothing. Each says which records it has, and a start uses those that follow each other from the first record.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
 use epochal_protocol::{KeyTag, NetworkId};
+use foldhash::HashMap;
 
 use super::chunk::Tip;
 use super::run::{Entry, Run, Span, number_of};

@@ -106,3 +106,27 @@ impl KeyFile {
         self.known.write().through = None;
     }
 }
+
+/// The model's `LatePosition`.
+#[test]
+fn a_key_is_never_said_to_be_unused_through_a_position_that_has_its_record() {
+    const KEYS: u64 = 20_000;
+    let (file, tag) = (KeyFile::default(), |position: u64| KeyTag(u128::from(position).to_be_bytes()));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for position in 0..=KEYS {
+                let mut known = file.known.write();
+                known.index.add(&tag(position), position);
+                known.through = Some(Position(position));
+                parking_lot::RwLockWriteGuard::unlock_fair(known);
+            }
+        });
+        let mut next = 0;
+        while next <= KEYS {
+            let near = Vec::from_iter((next..next + 16).map(tag));
+            let Some(Checked { through, firsts }) = file.try_check(&near, Position(0)) else { continue };
+            assert!((next..=through.0).zip(firsts).all(|(position, first)| first == Some(position)));
+            next = through.0 + 1;
+        }
+    });
+}

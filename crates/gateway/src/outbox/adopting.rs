@@ -8,9 +8,8 @@ use epochal_protocol::{Request, codec};
 use tokio::time::sleep;
 
 use super::Outbox;
-use super::flight::{End, Flight, Stage};
+use super::flight::{End, Flight, Group, Stage};
 use super::journal::{Row, row_key};
-use super::sending::Group;
 use crate::error::Error;
 use crate::ledger::{TIMEOUT, is_missing};
 use crate::signed::{Keyed, Signed};
@@ -53,8 +52,17 @@ impl Outbox {
         }
     }
 
-    pub(super) async fn has_row(&self, flight: &Flight) -> Result<bool, Error> {
-        Ok(self.store.get(row_key(&flight.key, flight.draft.unless.as_ref())).await?.is_some())
+    /// Takes note of those of these flights whose rows have gone. A sibling has then ended them, or the store has gone back.
+    pub(super) async fn check_rows(&self, flights: impl Iterator<Item = &Arc<Flight>>) -> Result<(), Error> {
+        let journaled =
+            Vec::from_iter(flights.filter(|it| self.store.is_shared() && it.stage().is_journaled));
+        if !journaled.is_empty() {
+            let keys = journaled.iter().map(|flight| row_key(&flight.key, flight.draft.unless.as_ref()));
+            for (flight, row) in journaled.iter().zip(self.store.get_many(keys.collect()).await?) {
+                flight.stage().is_journaled &= row.is_some();
+            }
+        }
+        Ok(())
     }
 
     /// The key's order in the journal, which this process then sends too.

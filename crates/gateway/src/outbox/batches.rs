@@ -8,8 +8,8 @@ use epochal_protocol::{AccountId, Operation, Time};
 use futures_util::future::join_all;
 use tokio::time::{Instant, timeout_at};
 
-use super::flight::{End, Seat};
-use super::sending::{Group, shared_deadline};
+use super::flight::{End, Group, Seat};
+use super::sending::shared_deadline;
 use super::{Outbox, Standing};
 use crate::error::Error;
 use crate::order::Grouping;

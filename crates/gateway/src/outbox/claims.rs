@@ -32,6 +32,9 @@ use crate::tag::{Trailer, random};
 const PERIOD: Duration = Duration::from_millis(500);
 /// An idle gateway leaves its blocks to be fenced, so that it costs a sibling's look-ups nothing.
 const IDLE_AFTER: Duration = Duration::from_secs(10);
+/// A gateway that has not read the window for this long reads it before it signs. Its blocks may be void, and if the entry of that
+/// fence is lost, nothing tells it from a void of the sequence that a 202 names.
+const STALE_AFTER: Duration = Duration::from_secs(2);
 const RETRY_GAP: Duration = Duration::from_millis(200);
 /// After a fence, a look-up waits so many rounds of consensus before it commits another. An order needs three to get past one.
 const ROUNDS_BETWEEN_FENCES: u32 = 8;
@@ -46,6 +49,9 @@ pub struct Claims {
     /// Whether its first claim follows a fence, which leaves no gap where an earlier process stopped.
     begins_with_a_fence: bool,
     blocks: Mutex<Blocks>,
+    /// When it last began to read the window, of the readings that have ended.
+    looked: Mutex<Instant>,
+    looking: tokio::sync::Mutex<()>,
     wanted: Notify,
     /// Why the last attempt to claim failed. Each attempt changes it.
     failure: watch::Sender<Option<String>>,
@@ -77,6 +83,8 @@ impl Claims {
             metrics,
             begins_with_a_fence,
             blocks,
+            looked: Instant::now().into(),
+            looking: tokio::sync::Mutex::default(),
             wanted,
             failure,
             has_own_endings,
@@ -89,6 +97,9 @@ impl Claims {
     /// A sequence that no other gateway signs under. It fails if there is none, and the next claim fails.
     pub async fn take(&self) -> Result<u64, Error> {
         self.check_may_sign()?;
+        if self.is_stale() {
+            Box::pin(self.look_until_fresh()).await;
+        }
         if let Some(sequence) = self.try_take() {
             return Ok(sequence);
         }
@@ -102,6 +113,25 @@ impl Claims {
                 return self.try_take().ok_or(Error::Unavailable(why));
             }
         }
+    }
+
+    fn is_stale(&self) -> bool {
+        self.looked.lock().elapsed() > STALE_AFTER
+    }
+
+    async fn look_until_fresh(&self) {
+        let _turn = self.looking.lock().await;
+        while self.is_stale() {
+            self.look().await;
+        }
+    }
+
+    /// Reads the window if that is quick. In a halt, what is in stock must serve without it.
+    async fn look(&self) {
+        let began = Instant::now();
+        _ = timeout(PERIOD, self.read_window()).await;
+        let mut looked = self.looked.lock();
+        *looked = began.max(*looked);
     }
 
     fn try_take(&self) -> Option<u64> {
@@ -193,8 +223,7 @@ impl Claims {
             self.first_fence().await?;
         }
         if looks {
-            // What is in stock may serve well enough without this.
-            _ = timeout(PERIOD, self.read_window()).await;
+            self.look().await;
         }
         let mut skips = 0;
         while let count @ 1.. = { self.blocks.lock().shortfall() } {

@@ -2,7 +2,7 @@
 
 use epochal_client::Error::{CalledOff, SequenceTaken};
 use epochal_client::VerifiedReceipt;
-use epochal_protocol::{KeyTag, Operation, Outcome, Position, Refusal};
+use epochal_protocol::{KeyTag, Operation, Outcome, Position, Refusal, Time};
 use tokio::time::Instant;
 
 use super::Outbox;
@@ -22,10 +22,15 @@ pub enum Ran {
 impl Outbox {
     /// Sends a request until it has run or its tag is found used. After an error it may yet run.
     pub async fn run_errand(&self, draft: &Draft) -> Result<Ran, Error> {
+        self.run_errand_by(draft, None).await
+    }
+
+    /// The same with a deadline for a draft that has no tag, and so none of its own.
+    pub async fn run_errand_by(&self, draft: &Draft, deadline: Option<Time>) -> Result<Ran, Error> {
         let (until, mut at_least) = (Instant::now() + TIMEOUT, Position(0));
         while Instant::now() < until {
-            let request = match (draft.trailer, self.claims.key_file()) {
-                (Some(Trailer { deadline, tag }), Some(file)) => {
+            let request = match (draft.trailer, self.claims.key_file(), deadline) {
+                (Some(Trailer { deadline, tag }), Some(file), _) => {
                     let checked = file.check(&[tag], at_least).await?;
                     if let Some(first) = checked.firsts[0] {
                         return Ok(Ran::Before(first));
@@ -34,6 +39,9 @@ impl Outbox {
                     self.signer
                         .sign_for_book(sequence, &draft.operation, deadline, (checked.through, &[tag]))
                         .await?
+                }
+                (None, _, Some(deadline)) => {
+                    self.signer.sign_until(self.claims.take().await?, &draft.operation, deadline).await?
                 }
                 _ => self.signer.sign(self.claims.take().await?, &draft.operation, draft.trailer).await?,
             };

@@ -43,7 +43,8 @@ impl Outbox {
         let past = self.gate.pass().await?;
         let tags = Vec::from_iter([key.tag.whole].into_iter().chain(past.aliases(self.tags(), key)));
         let (floor, has_book) = (self.claims.floor(), self.claims.key_file().is_some());
-        let mut found = self.ask_any(&tags).await?;
+        let asking = self.ask_any(&tags);
+        let mut found = if has_book { self.probes.run(key.tag.whole, asking).await? } else { asking.await? };
         if found.is_none()
             && certainty == Certainty::Final
             && !has_book

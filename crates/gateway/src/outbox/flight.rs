@@ -2,13 +2,15 @@
 //!
 //! An order is a *flight* from its first call until no request that this process signed for it can run. A look-up relies on that.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use epochal_protocol::{KeyTag, Request};
+use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::error::Error;
 use crate::signed::{Draft, Keyed, Signed};
@@ -19,9 +21,14 @@ const MAX_FLIGHTS: usize = 1 << 18;
 /// So many outcomes are remembered, so that a prompt repeat or a poll takes no entry.
 const MAX_RECENT: usize = 1 << 14;
 
+/// Flights that share a request.
+pub type Group = Vec<Arc<Flight>>;
+
 pub struct Flight {
     pub key: Keyed,
     pub draft: Arc<Draft>,
+    /// When this process took it, from a call or from the journal.
+    pub taken: Instant,
     stage: Mutex<Stage>,
     changed: Notify,
 }
@@ -43,7 +50,28 @@ pub struct Stage {
     pub delay: Option<String>,
     /// How often sending it has failed in a way that no wait mends.
     stalls: u32,
+    pub times: Times,
     pub end: Option<End>,
+}
+
+/// What befell a flight after it was taken.
+#[derive(Default)]
+pub struct Times {
+    pub first_signed: Option<Instant>,
+    pub signings: u32,
+    pub failures: u32,
+    pub last_failure: Option<String>,
+}
+
+impl Times {
+    pub fn on_signed(&mut self, now: Instant) {
+        self.first_signed.get_or_insert(now);
+        self.signings += 1;
+    }
+
+    pub fn on_failure(&mut self, why: &str) {
+        (self.failures, self.last_failure) = (self.failures + 1, Some(why.into()));
+    }
 }
 
 pub enum End {
@@ -57,7 +85,7 @@ pub enum End {
 
 impl Flight {
     pub fn new(key: Keyed, draft: Arc<Draft>, stage: Stage) -> Arc<Self> {
-        Arc::new(Self { key, draft, stage: stage.into(), changed: Notify::new() })
+        Arc::new(Self { key, draft, taken: Instant::now(), stage: stage.into(), changed: Notify::new() })
     }
 
     pub fn stage(&self) -> MutexGuard<'_, Stage> {
@@ -104,6 +132,11 @@ impl Stage {
     /// That of an order which the journal has.
     pub fn journaled(request: Request) -> Self {
         Self { request: Some(request), is_journaled: true, ..Self::default() }
+    }
+
+    /// Whether a call that gave this very order is waiting.
+    pub fn is_awaited(&self) -> bool {
+        self.orderers > 0
     }
 }
 
@@ -212,7 +245,7 @@ impl Flights {
 /// Whether a flight may be signed now. A call that boards just after a `false` finds the flight dropped, and makes another.
 pub fn is_wanted(flight: &Flight) -> bool {
     let stage = flight.stage();
-    stage.orderers > 0 || stage.is_journaled
+    stage.is_awaited() || stage.is_journaled
 }
 
 #[cfg(test)]

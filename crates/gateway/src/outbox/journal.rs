@@ -10,7 +10,7 @@ use super::flight::Flight;
 use crate::error::Error;
 use crate::signed::{Keyed, Signed};
 use crate::store::keys::{Key, Lock, Table, Value, Writes};
-use crate::store::transactions::Store;
+use crate::store::transactions::{Store, Transaction};
 
 const MAX_BATCH: usize = 1024;
 
@@ -33,6 +33,21 @@ type Change = (Key, Option<Value>, Option<Reply>);
 /// Each flight has few changes waiting, so the flights bound the queue.
 pub struct Journal(mpsc::UnboundedSender<Change>);
 
+/// Commits the changes in their order. An update makes no row: the store may have gone back, and a look-up found the key free since.
+async fn write(transaction: Transaction, batch: &mut [Change]) -> Result<(), Error> {
+    let is_update = |(_, value, reply): &Change| value.is_some() && reply.is_none();
+    let updated = Vec::from_iter(batch.iter().filter(|it| is_update(it)).map(|(key, ..)| key.clone()));
+    let found = if updated.is_empty() { Vec::new() } else { transaction.get_many(updated).await? };
+    let (mut found, mut writes) = (found.into_iter(), Writes::new());
+    for change in batch {
+        let was_stored = is_update(change).then(|| found.next().flatten().is_some());
+        if was_stored.is_none_or(|was_stored| writes.get(&change.0).map_or(was_stored, Option::is_some)) {
+            writes.insert(std::mem::take(&mut change.0), change.1.take());
+        }
+    }
+    transaction.commit(writes).await
+}
+
 impl Journal {
     /// The journal, and the task that writes it. The changes that come during one commit share the next.
     pub fn new(store: Store) -> (Self, impl Future<Output = ()>) {
@@ -43,13 +58,11 @@ impl Journal {
                 let transaction = store.begin(Lock::Journal).await;
                 // A look-up waits only for a write that has its lock. So a call that ended before that must leave no row.
                 batch.retain(|(_, _, reply)| !reply.as_ref().is_some_and(Reply::is_closed));
-                let (writes, replies): (Writes, Vec<_>) =
-                    batch.drain(..).map(|(key, value, reply)| ((key, value), reply)).unzip();
-                let written = async { transaction?.commit(writes).await }.await;
+                let written = async { write(transaction?, &mut batch).await }.await;
                 if let Err(error) = &written {
                     tracing::warn!(%error, "cannot write to the journal of pending orders");
                 }
-                replies.into_iter().flatten().for_each(|reply| _ = reply.send(written.clone()));
+                batch.drain(..).filter_map(|it| it.2).for_each(|reply| _ = reply.send(written.clone()));
             }
         };
         (Self(changes), writer)
@@ -62,7 +75,7 @@ impl Journal {
         answer.await.unwrap_or_else(|_| Err(Error::Unavailable("the gateway is stopping".into())))
     }
 
-    /// Gives a flight's row another request.
+    /// Gives a flight's row another request, if the store still has that row.
     pub fn update(&self, flight: &Flight, signed: Signed) {
         self.queue(&flight.key, flight.draft.unless.clone(), signed, None);
     }

@@ -7,26 +7,30 @@
 //!
 //! - **202.** An order is called pending only once the [journal] has it. Every gateway on the store then sends it.
 //! - **404.** A key is called free only after the journal has been read, and a [probe](finding) has then stopped every request that
-//!   was on its way. An order that is not in the journal is signed only while a call waits for it.
+//!   was on its way. An order is signed only while a call waits for it, or the journal is seen to have it.
 //!
 //! | Module | Owns |
 //! |---|---|
 //! | `blocks`, `claims` | the sequences that this process may sign under, and fences |
 //! | `flight` | the orders in memory, and the calls that wait for them |
-//! | `vetting`, `sending` | what is asked before an order is signed, and signing and sending it |
+//! | `vetting`, `sending`, `dispatch` | what is asked before an order is signed, signing it until it has an outcome, and sending many together |
 //! | `batches`, `errands` | payments that share a request, and requests that are no orders |
 //! | `journal`, `adopting` | the pending orders in the store |
-//! | `finding` | look-ups |
+//! | `finding`, `probes` | look-ups, and how often those of one key may stop its order |
+//! | `times` | the log's lines about slow orders |
 
 mod adopting;
 mod batches;
 mod blocks;
 mod claims;
+mod dispatch;
 mod errands;
 mod finding;
 mod flight;
 mod journal;
+mod probes;
 mod sending;
+mod times;
 mod vetting;
 
 use std::sync::Arc;
@@ -34,17 +38,19 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use epochal_client::Client;
-use epochal_protocol::{Operation, Sender, Time};
+use epochal_protocol::{Operation, Request, Sender, Time};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::claims::Claims;
+use self::dispatch::Journey;
 pub use self::errands::Ran;
 pub use self::finding::Certainty;
 use self::flight::{End, Flight, Flights, Seat};
 use self::journal::Journal;
+use self::probes::Probes;
 use crate::error::Error;
 use crate::key_file::KeyFile;
 use crate::ledger::TIMEOUT;
@@ -80,7 +86,10 @@ pub struct Outbox {
     pub gate: Gate,
     claims: Arc<Claims>,
     flights: Flights,
+    /// The requests that are to be sent.
+    signed: mpsc::UnboundedSender<(Journey, Request)>,
     journal: Journal,
+    probes: Probes,
     metrics: Arc<Metrics>,
     /// When the validators last turned down a sound request, and why, such as a quota of tags that is used up.
     declined: Mutex<Option<(Instant, String)>>,
@@ -108,6 +117,7 @@ impl Outbox {
             !store.is_shared(),
         ));
         let (journal, writer) = Journal::new(store.clone());
+        let (signed, queue) = mpsc::unbounded_channel();
         let outbox = Arc::new(Self {
             store,
             client,
@@ -115,7 +125,9 @@ impl Outbox {
             gate: Gate::default(),
             claims: claims.clone(),
             flights: Flights::default(),
+            signed,
             journal,
+            probes: Probes::default(),
             metrics,
             declined: Mutex::default(),
             has_wrong_key: false.into(),
@@ -125,6 +137,10 @@ impl Outbox {
         outbox.adopt_page(&mut None, Duration::ZERO).await?;
         tasks.spawn(claims.keep());
         tasks.spawn(writer);
+        let sender = outbox.clone();
+        tasks.spawn(dispatch::run(outbox.client.clone(), queue, move |journey, request, outcome| {
+            sender.on_outcome(journey, request, outcome)
+        }));
         tasks.spawn(outbox.clone().sweep());
         tasks.spawn(outbox.clone().watch_key());
         Ok(outbox)
@@ -187,7 +203,7 @@ impl Outbox {
         loop {
             let seat = self.flights.board(key, draft)?;
             if seat.is_first {
-                self.launch(vec![seat.flight.clone()], None);
+                self.launch_here(seat.flight.clone());
             }
             if let Some(standing) = self.await_seat(&seat, until).await? {
                 return Ok(standing);
@@ -229,6 +245,7 @@ impl Outbox {
             return Ok(());
         }
         flight.stage().is_overdue = true;
+        self.check_rows([flight].into_iter()).await?;
         _ = timeout(2 * TIMEOUT, seat.until_stalled_or(|stage| stage.is_vetted || stage.is_journaled)).await;
         let grace = if self.claims.last_claim().is_some() { SEQUENCE_GRACE } else { 2 * TIMEOUT };
         _ = timeout(grace, seat.until_stalled_or(|stage| stage.request.is_some() || stage.is_journaled))

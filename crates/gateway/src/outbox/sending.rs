@@ -7,55 +7,91 @@ use std::time::Duration;
 use epochal_client::Error::{CalledOff, Declined, SequenceTaken, Unknown};
 use epochal_client::{Code, VerifiedReceipt};
 use epochal_protocol::{KeyTag, Operation, Outcome, Position, Refusal, Request, Time};
+use futures_util::FutureExt;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
-use super::Outbox;
-use super::flight::{End, Flight, is_wanted};
+use super::dispatch::{self, Journey};
+use super::flight::{End, Flight, Group, is_wanted};
+use super::{Outbox, times};
 use crate::error::Error;
 use crate::key_file::Checked;
-use crate::ledger::{TIMEOUT, is_missing};
+use crate::ledger::is_missing;
 use crate::signed::{Draft, Signed, refusal_of};
 use crate::tag::{FAR, Trailer};
 
 /// The pause after a failure that only time or an operator mends.
 const STALL_GAP: Duration = Duration::from_secs(1);
 
-/// Flights that share a request.
-pub type Group = Vec<Arc<Flight>>;
-
 impl Outbox {
-    /// Sends them in a task of their own, beginning with this request if they have one.
+    /// Sends them until each has ended, beginning with this request if they have one.
     pub(super) fn launch(self: &Arc<Self>, group: Group, request: Option<Request>) {
-        tokio::spawn(self.clone().fly(group, request));
+        let journey = Journey { group, began: Instant::now(), at_least: Position(0) };
+        match request {
+            Some(request) => self.dispatch(journey, request),
+            None => drop(tokio::spawn(self.clone().sign_and_dispatch(journey))),
+        }
     }
 
-    async fn fly(self: Arc<Self>, mut group: Group, mut sent: Option<Request>) {
-        // The key file must be complete through this position before anything more is signed.
-        let (began, mut at_least) = (Instant::now(), Position(0));
-        while !group.is_empty() {
-            let request = match sent.take() {
-                Some(request) => request,
-                None => match self.sign(&mut group, at_least).await {
-                    Ok(Some(request)) => request,
-                    Ok(None) => return,
-                    Err(error) => {
-                        Box::pin(self.stall(&mut group, error.into_reason(), None)).await;
-                        continue;
-                    }
-                },
-            };
-            match self.client.submit(&request, TIMEOUT).await {
-                Ok(receipt) => {
-                    self.metrics.settling.observe(began.elapsed().as_secs_f64());
-                    at_least = receipt.entry.position;
-                    if let Err(error) = self.on_receipt(&mut group, &request, &receipt) {
-                        Box::pin(self.stall(&mut group, error.into_reason(), None)).await;
-                    }
+    /// The same for one new flight. It is signed on this thread unless that has to wait, which is cheaper than a task.
+    pub(super) fn launch_here(self: &Arc<Self>, flight: Arc<Flight>) {
+        let journey = Journey { group: vec![flight], began: Instant::now(), at_least: Position(0) };
+        let mut signing = Box::pin(self.clone().sign_and_dispatch(journey));
+        if signing.as_mut().now_or_never().is_none() {
+            tokio::spawn(signing);
+        }
+    }
+
+    fn dispatch(&self, journey: Journey, request: Request) {
+        _ = self.signed.send((journey, request));
+    }
+
+    async fn sign_and_dispatch(self: Arc<Self>, mut journey: Journey) {
+        while !journey.group.is_empty() {
+            match self.sign(&mut journey.group, journey.at_least).await {
+                Ok(Some(request)) => return self.dispatch(journey, request),
+                Ok(None) => return,
+                Err(error) => {
+                    note_failure(&journey.group, &error);
+                    Box::pin(self.stall(&mut journey.group, error.into_reason(), None)).await;
                 }
-                Err(error) => sent = Box::pin(self.on_failure(&mut group, request, error)).await,
             }
         }
+    }
+
+    /// Ends the flights that a request has decided, and sends the others again.
+    pub(super) fn on_outcome(
+        self: &Arc<Self>,
+        mut journey: Journey,
+        request: Request,
+        outcome: dispatch::Outcome,
+    ) {
+        let outcome = outcome.map(|receipt| {
+            self.metrics.settling.observe(journey.began.elapsed().as_secs_f64());
+            journey.at_least = receipt.entry.position;
+            self.on_receipt(&mut journey.group, &request, &receipt)
+        });
+        if journey.group.is_empty() {
+            return;
+        }
+        let outbox = self.clone();
+        tokio::spawn(async move {
+            match outcome {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => {
+                    note_failure(&journey.group, &error);
+                    outbox.stall(&mut journey.group, error.into_reason(), None).await;
+                }
+                Err(error) => {
+                    note_failure(&journey.group, &error);
+                    let again = outbox.on_failure(&mut journey.group, request, error).await;
+                    if let Some(request) = again.filter(|_| !journey.group.is_empty()) {
+                        return outbox.dispatch(journey, request);
+                    }
+                }
+            }
+            outbox.sign_and_dispatch(journey).await;
+        });
     }
 
     /// The next request for those that are still to be sent. It ends the others, or sends them apart.
@@ -78,6 +114,8 @@ impl Outbox {
             }
         };
         // The sequence and the position are taken first, so a probe that follows a call's end stops all that is signed for that call.
+        // The same goes for a probe that follows the loss of a row.
+        self.check_rows(group.iter().filter(|flight| !flight.stage().is_awaited())).await?;
         self.drop_unwanted(group, None);
         let request = match (&group[..], checked_through) {
             ([], _) => return Ok(None),
@@ -102,11 +140,12 @@ impl Outbox {
                     .await?
             }
         };
-        let mut new = 0;
+        let (mut new, now) = (0, Instant::now());
         for flight in &*group {
             let mut is_journaled = false;
             flight.advance(|stage| {
                 new += u64::from(stage.request.replace(request.clone()).is_none());
+                stage.times.on_signed(now);
                 is_journaled = stage.is_journaled;
             });
             if is_journaled {
@@ -184,6 +223,7 @@ impl Outbox {
     }
 
     pub(super) fn end(&self, flight: &Flight, end: End) {
+        times::log(flight, &end);
         let is_dropped = matches!(end, End::Dropped);
         if self.flights.end(flight, end) && !is_dropped {
             self.journal.delete(flight);
@@ -241,12 +281,7 @@ impl Outbox {
     pub(super) async fn stall(&self, group: &mut Group, why: String, sent: Option<&Request>) {
         group.iter().for_each(|flight| flight.stall(why.clone()));
         sleep(STALL_GAP).await;
-        for flight in &*group {
-            let is_journaled = flight.stage().is_journaled;
-            if is_journaled && self.has_row(flight).await == Ok(false) {
-                flight.stage().is_journaled = false;
-            }
-        }
+        _ = self.check_rows(group.iter()).await;
         self.drop_unwanted(group, sent);
     }
 
@@ -268,6 +303,11 @@ impl Outbox {
 /// The deadline of a request that a draft shares. Each key has its own way to say that there is none.
 pub fn shared_deadline(draft: &Draft) -> Time {
     draft.trailer.expect("an order has a tag").deadline.min(Time(FAR))
+}
+
+fn note_failure(group: &Group, error: &impl ToString) {
+    let why = error.to_string();
+    group.iter().for_each(|flight| flight.stage().times.on_failure(&why));
 }
 
 fn tags_of(flights: &[Arc<Flight>]) -> Vec<KeyTag> {

@@ -13,8 +13,7 @@ use epochal_protocol::{Operation, PaymentId, Reference, Refusal, Transfer, codec
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::Instant;
 
-use super::flight::{End, Flight};
-use super::sending::Group;
+use super::flight::{End, Flight, Group};
 use super::{Certainty, Outbox, Ran};
 use crate::error::Error;
 use crate::ledger::TIMEOUT;
@@ -158,7 +157,9 @@ fn is_alike(signed: &Signed, draft: &Draft) -> bool {
     // The reference may follow from the owner.
     let gist = |operation: &Operation| {
         let unreferenced = |(kind, it)| (kind, Transfer { reference: Reference([0; _]), ..it });
-        (transfer_of(operation).map(unreferenced), answer_of(operation))
+        let cancelled = if let Operation::Unqueue { position } = *operation { Some(position) } else { None };
+        let payment = transfer_of(operation).or(crate::treasury::payment_in(operation));
+        (payment.map(unreferenced), answer_of(operation), cancelled)
     };
     signed.terms.map(|it| it.fingerprint) == draft.terms.map(|it| it.fingerprint)
         || gist(&signed.request.operation()) == gist(&draft.operation)

@@ -15,13 +15,11 @@ use tokio::time::Instant;
 
 use crate::caller::Caller;
 use crate::error::Error;
-use crate::events::{Cursor, Event};
+use crate::events::{Cursor, Event, Selection};
 use crate::gateway::Gateway;
 
 /// A cut-off divides the slot that it falls in.
 const SLOT_SECONDS: u64 = 15 * 60;
-/// A day, with room for one on which the clocks go back.
-const KEPT_SECONDS: u64 = 26 * 3600;
 /// How long one call counts before it answers with what it has.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PAGE: usize = 1000;
@@ -31,6 +29,8 @@ struct Flow {
     received: i128,
     sent: i128,
     payments: u64,
+    /// What was issued or came back from stake, less what was redeemed or bonded. It is no payment.
+    funded: i128,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -47,37 +47,51 @@ impl Count {
         if change == 0 {
             return Ok(());
         }
-        if let Some(other) = if change > 0 { event.movement.from } else { event.movement.to }
+        let other = if change > 0 { event.movement.from } else { event.movement.to };
+        if let Some(other) = other
             && gateway.ledger().account(other).await?.is_some_and(|(owner, _)| caller.reaches(other, owner))
         {
             return Ok(());
         }
-        self.book(gateway.ledger().calendar.days().await?, event.time, event.currency, change);
+        self.book(
+            &gateway.ledger().calendar.through(event.time).await?.days,
+            event.time,
+            event.currency,
+            change,
+            other.is_some(),
+        );
         Ok(())
     }
 
     /// Only the ledger's time makes a slot too old. The gateway's clock may be wrong, and what is dropped is never counted again.
-    fn book(&mut self, days: BusinessDays, time: Time, currency: Currency, change: i128) {
-        let slot = (time.0 / 1_000_000 / SLOT_SECONDS * SLOT_SECONDS).max(start_of_day(days, time));
-        while let Some(oldest) = self.slots.first_entry().filter(|it| it.key().0 + KEPT_SECONDS < slot) {
+    fn book(&mut self, days: &BusinessDays, time: Time, currency: Currency, change: i128, is_payment: bool) {
+        let day = start_of_day(days, time);
+        let slot = (time.0 / 1_000_000 / SLOT_SECONDS * SLOT_SECONDS).max(day);
+        while let Some(oldest) = self.slots.first_entry().filter(|it| it.key().0 < day) {
             oldest.remove();
         }
         let flow = self.slots.entry((slot, currency)).or_default();
-        flow.received += change.max(0);
-        flow.sent -= change.min(0);
-        flow.payments += 1;
+        if is_payment {
+            flow.received += change.max(0);
+            flow.sent -= change.min(0);
+            flow.payments += 1;
+        } else {
+            flow.funded += change;
+        }
     }
 }
 
 /// When the business day of a time began, in seconds since 1970.
-fn start_of_day(days: BusinessDays, time: Time) -> u64 {
+fn start_of_day(days: &BusinessDays, time: Time) -> u64 {
     days.day_of(time).period.start.0 / 1_000_000
 }
 
 pub async fn flows(State(gateway): State<Gateway>, caller: Caller) -> Result<Json<Value>, Error> {
     // The sums depend on which accounts the caller reaches, and its name may get others.
-    let (records, key) =
-        (gateway.records("flows"), blake3::hash(&codec::encode(&(caller.accounts(), caller.clients()))));
+    let (records, key) = (
+        gateway.records("flows and funding"),
+        blake3::hash(&codec::encode(&(caller.accounts(), caller.clients()))),
+    );
     let stored = records.get(key.as_bytes()).await?;
     let mut count: Count = stored.map(|bytes| codec::decode(&bytes)).transpose()?.unwrap_or_default();
     if count.through.is_number() {
@@ -87,7 +101,7 @@ pub async fn flows(State(gateway): State<Gateway>, caller: Caller) -> Result<Jso
     gateway.catch_up_for(&caller).await?;
     let (from, goal, began) = (count.through, gateway.horizon(&caller).await?, Instant::now());
     while count.through < goal && began.elapsed() < PATIENCE {
-        let page = gateway.stream().page(&caller, None, count.through, PAGE).await?;
+        let page = gateway.stream().page(&caller, Selection::All, count.through, PAGE).await?;
         for event in &page.events {
             count.add(&gateway, &caller, event).await?;
         }
@@ -98,8 +112,8 @@ pub async fn flows(State(gateway): State<Gateway>, caller: Caller) -> Result<Jso
         records.put(key.as_bytes(), codec::encode(&count)).await?;
     }
 
-    let calendar = &gateway.ledger().calendar;
-    let since = start_of_day(calendar.days().await?, calendar.now().await?);
+    let now = gateway.ledger().calendar.fresh().await?;
+    let since = start_of_day(&now.days, now.reached);
     let mut by_currency = BTreeMap::<_, Vec<_>>::new();
     for ((slot, currency), flow) in count.slots.into_iter().filter(|((slot, _), _)| *slot >= since) {
         by_currency.entry(currency).or_default().push((slot, flow));
@@ -115,27 +129,30 @@ pub async fn flows(State(gateway): State<Gateway>, caller: Caller) -> Result<Jso
             "received": total(|flow| flow.received),
             "sent": total(|flow| flow.sent),
             "net": total(|flow| flow.received - flow.sent),
+            "funded": total(|flow| flow.funded),
             "payments": slots.iter().map(|(_, flow)| flow.payments).sum::<u64>(),
             "slots": Vec::from_iter(each),
         });
         currencies.insert(code.to_string(), summary);
     }
-    Ok(Json(
-        json!({ "is_complete": count.through >= goal, "since": since, "slot_seconds": SLOT_SECONDS, "currencies": currencies }),
-    ))
+    let (today, cutoff) = (now.today(), now.days.cutoff_on(now.today()));
+    let day = json!({
+        "date": today,
+        "cutoff": cutoff.time_of_day(),
+        "zone": cutoff.zone.name,
+        "offset": cutoff.zone.offset_at((now.reached.0 / 1_000_000).cast_signed()),
+    });
+    Ok(Json(json!({
+        "is_complete": count.through >= goal, "since": since, "day": day, "slot_seconds": SLOT_SECONDS, "currencies": currencies,
+    })))
 }
 
 #[test]
-fn a_slot_is_kept_until_the_ledger_is_over_a_day_past_it_whatever_the_clock_says() {
+fn a_slot_is_kept_until_the_ledger_has_passed_its_cut_off_whatever_the_clock_says() {
     let (mut count, euro) = (Count::default(), "EUR".parse().unwrap());
     let mut book = |hour: u64, change| {
-        count.book(
-            BusinessDays { day_seconds: 86_400, cutoff_seconds: 0 },
-            Time(hour * 3_600_000_000),
-            euro,
-            change,
-        );
+        count.book(&BusinessDays::in_utc(0), Time(hour * 3_600_000_000), euro, change, true);
         count.slots.values().map(|flow| flow.received).sum::<i128>()
     };
-    assert_eq!([book(1, 100), book(26, 20), book(28, 3)], [100, 120, 23]);
+    assert_eq!([book(1, 100), book(23, 20), book(24, 3)], [100, 120, 3]);
 }

@@ -12,6 +12,9 @@ use axum::routing::{MethodRouter, get};
 
 use crate::gateway::Gateway;
 
+/// The look of the page.
+pub const STYLE_SHEET: &str = include_str!("../../page/page.css");
+
 /// The paths under `/treasury`.
 pub fn routes() -> Router<Gateway> {
     let script = |content| file("text/javascript", content);
@@ -19,9 +22,10 @@ pub fn routes() -> Router<Gateway> {
         .route("/", get(Redirect::to("treasury/")))
         .route("/treasury", get(Redirect::to("treasury/")))
         .route("/treasury/", file("text/html; charset=utf-8", include_str!("../../page/index.html")))
-        .route("/treasury/page.css", file("text/css", include_str!("../../page/page.css")))
+        .route("/treasury/page.css", file("text/css", STYLE_SHEET))
         .route("/treasury/page.js", script(include_str!("../../page/page.js")))
         .route("/treasury/chart.js", script(include_str!("../../page/chart.js")))
+        .route("/treasury/export.js", script(include_str!("../../page/export.js")))
         .route("/treasury/tables.js", script(include_str!("../../page/tables.js")))
         .route("/treasury/overview", get(overview::overview))
         .route("/treasury/flows", get(flows::flows))

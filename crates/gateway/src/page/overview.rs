@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::caller::Caller;
 use crate::error::Error;
-use crate::events::OpenHold;
+use crate::events::{OpenHold, Selection};
 use crate::gateway::{Balance, Gateway};
 use crate::json::views;
 use crate::page::rows::{Row, bic};
@@ -31,7 +31,14 @@ pub async fn overview(State(gateway): State<Gateway>, caller: Caller) -> Result<
         try_join_all(shown.iter().map(|balance| account(&gateway, &caller, balance))),
         queued(&gateway, &caller),
     )?;
+    let (bank, names) = (gateway.bank().await?, gateway.ledger().member_names().await?);
+    let directory = gateway.ledger().directory().await?;
     Ok(Json(json!({
+        "bank": {
+            "name": names.get(bank.0 as usize),
+            "bic": directory.member(bank).and_then(|listing| listing.bic.as_ref()),
+            "signed_off": directory.scheme.signed_off.contains(&bank),
+        },
         "caller": caller.name(),
         "position": balances.iter().map(|balance| balance.position.0).min(),
         "positions": positions,
@@ -57,7 +64,7 @@ async fn at_one_position(gateway: &Gateway, caller: &Caller) -> Result<(Vec<Bala
 
     let mut holds = BTreeMap::from_iter(holds.into_iter().map(|hold| ((Some(hold.id), hold.account), hold)));
     loop {
-        let page = gateway.stream().page(caller, None, after, PAGE).await?;
+        let page = gateway.stream().page(caller, Selection::All, after, PAGE).await?;
         for event in &page.events {
             let place = (event.movement.hold, event.account);
             if event.position > position {

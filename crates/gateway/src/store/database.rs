@@ -9,7 +9,7 @@
 use std::fs;
 use std::path::Path;
 
-use fjall::{Keyspace, KeyspaceCreateOptions, PersistMode, Snapshot};
+use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, PersistMode, Snapshot};
 use parking_lot::Mutex;
 
 use crate::store::keys::{Key, Table, Writes};
@@ -95,7 +95,9 @@ impl Database {
     }
 
     fn recover(path: &Path, name: &str, known: u64) -> Result<Self, OpenError> {
-        let database = fjall::Database::builder(path).worker_threads(2).open()?;
+        // A journal is soon deleted, so it is not worth compressing.
+        let builder = fjall::Database::builder(path).journal_compression(CompressionType::None);
+        let database = builder.worker_threads(2).open()?;
         let keyspace = database.keyspace(name, KeyspaceCreateOptions::default)?;
         let links = keyspace.prefix(Table::Links.key(&[])).map(|row| Ok(Link::of(&row.key()?)));
         let first = Link::default();

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::codec::{self, Malformed};
 
 pub type Key = Vec<u8>;
@@ -50,12 +51,14 @@ pub enum Table {
     Feeds = b'F',
     /// A client and the position after a [gap](crate::events::gaps) in its feed, to the same.
     Gaps = b'G',
-    /// A cursor, to its event.
+    /// A cursor, to the [run of events](crate::events) that ends with it.
     Events = b'E',
     /// The cursor through which events may have been [pruned](crate::events::pruning).
     Pruned = b'P',
-    /// A reference and a cursor, to that cursor.
+    /// A reference and a cursor, to that cursor. It follows that of the movement's other side, if one owner has both.
     References = b'r',
+    /// The rest of that index: a node of a tree and a commit, to many references with their cursors.
+    ReferenceTree = b'x',
     /// A hold's number, to its terms.
     Holds = b'h',
     /// An open hold's number and one of its accounts, to the event that placed it.
@@ -107,6 +110,7 @@ impl Table {
             Self::Events,
             Self::Pruned,
             Self::References,
+            Self::ReferenceTree,
             Self::Holds,
             Self::OpenHolds,
         ];
@@ -136,6 +140,29 @@ pub fn under(prefix: Key, after: Option<Key>) -> Range<Key> {
     let end = [&prefix[..last], &[prefix[last] + 1]].concat();
     let above = after.map(|key| [&key[..], &[0]].concat()).unwrap_or_default();
     above.clamp(prefix, end.clone())..end
+}
+
+/// A value that has the encodings of these end to end, in no more memory than they take.
+pub fn join<T: BorshSerialize>(items: &[T]) -> Value {
+    let length = |item| borsh::object_length(item).expect("it can be encoded");
+    let mut row = Vec::with_capacity(items.iter().map(length).sum());
+    items.iter().for_each(|item| item.serialize(&mut row).expect("memory takes every write"));
+    row
+}
+
+/// What some rows have that [`join`] made, as it lies there.
+pub fn split<'a, T: BorshDeserialize>(
+    rows: impl IntoIterator<Item = &'a Value>,
+) -> Result<Vec<T>, Malformed> {
+    let mut items = Vec::new();
+    for row in rows {
+        let mut rest = &row[..];
+        items.push(T::deserialize(&mut rest)?);
+        while !rest.is_empty() {
+            items.push(T::deserialize(&mut rest)?);
+        }
+    }
+    Ok(items)
 }
 
 /// A stored count, which is 0 until it is first written.

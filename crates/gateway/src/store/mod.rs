@@ -3,10 +3,11 @@
 mod count_file;
 mod database;
 mod embedded;
-mod grouping;
+pub mod grouping;
 pub mod keys;
 mod postgres;
-mod postgres_login;
+pub mod postgres_login;
+mod postgres_pool;
 pub mod probe;
 pub mod records;
 pub mod transactions;

@@ -5,22 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use deadpool::managed::{self, PoolError};
 use futures_util::future::try_join;
 use tokio_postgres::SimpleQueryMessage;
 
+use crate::config::Database;
 use crate::store::grouping::{Found, Group, Grouping, Rows, Scan};
 use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
-use crate::store::postgres_login::Hosts;
+use crate::store::postgres_pool::{Lease, Pool};
 use crate::timer::within;
-
-type Pool = managed::Pool<Hosts>;
-type Object = managed::Object<Hosts>;
 
 /// For one step. It is longer than a frozen gateway can hold a lock.
 pub const TIMEOUT: Duration = Duration::from_secs(15);
-const CONNECTIONS: usize = 12;
-const LOGIN_RETRY: Duration = Duration::from_secs(1);
+/// How many connections may wait for the writes of a gateway that is frozen.
+const WAITING_CONNECTIONS: usize = 3;
 /// The first half of each advisory lock's key.
 const LOCK_CLASS: i32 = i32::from_be_bytes(*b"Epoc");
 /// The same for the journal, each of whose writes has a lock of its own.
@@ -37,7 +34,6 @@ const TABLES: &str = "SELECT relnamespace::regnamespace::text, obj_description(o
                       pg_table_is_visible(oid), pg_has_role(relowner, 'USAGE') \
                       FROM pg_class WHERE relname = 'epochal_gateway' AND relkind IN ('r', 'p')";
 const DATABASE: &str = "(SELECT oid FROM pg_database WHERE datname = current_database())";
-const IS_PRIMARY: &str = "SELECT current_setting('transaction_read_only') = 'off'";
 const GET: &str = "SELECT (SELECT value FROM epochal_gateway WHERE key = wanted) \
                    FROM unnest($1::bytea[]) WITH ORDINALITY AS keys (wanted, nth) ORDER BY nth";
 const SCAN: &str = "(SELECT key, value FROM epochal_gateway WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3) \
@@ -58,39 +54,25 @@ const WRITE: &str = "WITH deleted AS (DELETE FROM epochal_gateway WHERE key = AN
 
 #[derive(Clone)]
 pub struct Postgres {
-    pool: Pool,
+    pub pool: Pool,
     /// Whose store it is. The table bears this as its comment, which every login can read.
     label: Arc<str>,
     waiting: Arc<tokio::sync::Semaphore>,
     grouping: Grouping,
 }
 
-/// A connection that is closed unless it is released, since after a failure it may be stuck, or within a transaction.
-pub struct Connection {
-    object: Option<Object>,
-}
+/// A connection of the pool, with the store's statements.
+pub struct Connection(Lease);
 
 impl Postgres {
     /// Waits until one of the URL's hosts takes a login. It fails if one refuses it.
-    pub async fn reach(url: &str, label: String) -> Result<Self> {
-        let pool = Pool::builder(Hosts::new(url)?).max_size(CONNECTIONS).build()?;
-        loop {
-            match pool.get().await {
-                Ok(_) => {
-                    return Ok(Self {
-                        pool,
-                        label: label.into(),
-                        waiting: Arc::new(tokio::sync::Semaphore::new(CONNECTIONS / 4)),
-                        grouping: Grouping::default(),
-                    });
-                }
-                Err(PoolError::Backend(error)) if error.may_pass() => {
-                    tracing::warn!("waiting for PostgreSQL: {:#}", anyhow::Error::new(error));
-                }
-                Err(error) => return Err(error.into()),
-            }
-            tokio::time::sleep(LOGIN_RETRY).await;
-        }
+    pub async fn reach(url: &str, database: &Database, label: String) -> Result<Self> {
+        Ok(Self {
+            pool: Pool::reach(url, database).await?,
+            label: label.into(),
+            waiting: Arc::new(tokio::sync::Semaphore::new(WAITING_CONNECTIONS)),
+            grouping: Grouping::default(),
+        })
     }
 
     /// Fails behind a pooler that gives a server's session to several clients in turn. Prepared statements do not work there.
@@ -101,6 +83,7 @@ impl Postgres {
             sessions[0] == sessions[2] && sessions[0] != sessions[1],
             "a pooler shares the server's sessions among its clients; connect directly, or set `pool_mode = session`"
         );
+        [first, second].into_iter().for_each(Connection::release);
         Ok(())
     }
 
@@ -143,7 +126,7 @@ impl Postgres {
     }
 
     async fn connect(&self) -> Result<Connection> {
-        Ok(Connection { object: Some(self.pool.get().await?) })
+        Ok(Connection(self.pool.lease().await?))
     }
 
     pub async fn get_many(&self, keys: Vec<Key>) -> Result<Vec<Option<Value>>> {
@@ -170,11 +153,16 @@ impl Postgres {
             .await
     }
 
+    /// Reads it all in a statement of its own.
+    pub async fn read_at_once(&self, group: Group) -> Result<Found> {
+        self.read(|connection| async move { connection.read_group(group).await }).await
+    }
+
     async fn read_in_group(&self, scan: Option<Scan>, keys: Vec<Key>) -> Result<(Rows, Vec<Option<Value>>)> {
         let store = self.clone();
         let run = move |group| {
             let store = store.clone();
-            async move { store.read(|connection| async move { connection.read_group(group).await }).await }
+            async move { store.read_at_once(group).await }
         };
         self.grouping.read(scan, keys, run).await
     }
@@ -195,10 +183,7 @@ impl Postgres {
         let pool = self.pool.clone();
         let attempt = async move {
             let result = within(TIMEOUT, work).await.context("it does not answer").flatten();
-            // The idle connections are to the same server, and each would take as long to fail.
-            result.inspect_err(|_| {
-                pool.retain(|_, _| false);
-            })
+            result.inspect_err(|error| pool.on_failure(error))
         };
         tokio::spawn(attempt).await?
     }
@@ -245,7 +230,7 @@ impl Connection {
         rows.iter().map(|row| Ok(row.try_get(0)?)).collect()
     }
 
-    async fn scan(
+    pub async fn scan(
         &self,
         range: Range<Key>,
         direction: Direction,
@@ -285,14 +270,6 @@ impl Connection {
         }))
     }
 
-    /// A server that was demoted since the login still answers reads, with rows that grow stale.
-    async fn demand_primary(&self) -> Result<()> {
-        let is_primary: bool =
-            self.query_one(&self.prepare_cached(IS_PRIMARY).await?, &[]).await?.try_get(0)?;
-        ensure!(is_primary, "the server takes no writes, so it may be behind another");
-        Ok(())
-    }
-
     pub async fn commit(self, writes: Writes) -> Result<()> {
         let (mut deleted, mut keys, mut values) = (Vec::new(), Vec::new(), Vec::new());
         for (key, value) in writes {
@@ -306,21 +283,15 @@ impl Connection {
         Ok(())
     }
 
-    fn release(mut self) {
-        self.object = None;
+    fn release(self) {
+        self.0.release();
     }
 }
 
 impl Deref for Connection {
-    type Target = Object;
+    type Target = Lease;
 
-    fn deref(&self) -> &Object {
-        self.object.as_ref().expect("only its end takes it")
-    }
-}
-
-impl Drop for Connection {
-    fn drop(&mut self) {
-        drop(self.object.take().map(Object::take));
+    fn deref(&self) -> &Lease {
+        &self.0
     }
 }

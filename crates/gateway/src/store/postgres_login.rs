@@ -1,30 +1,40 @@
 //! Reads the URL of a store in PostgreSQL, and logs in at whichever of its hosts takes writes.
 
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use deadpool::managed::{Manager, Metrics, RecycleError, RecycleResult};
 use deadpool_postgres::ClientWrapper;
+use parking_lot::Mutex;
 use tokio_postgres::Config;
 use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::error::SqlState;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use crate::config::read_text;
 use crate::timer::within;
 
 /// For one host. The driver's own timeout covers only the TCP connection, which the machine of a server that hangs still accepts.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// The server ends the session of a gateway that is cut off. And a plan that was made while the table was empty must not read all of it
-/// later. These are statements, since a pooler drops the options of a login.
+/// later. The server's default compression would take two thirds of its time for runs of events. These are statements, since a pooler
+/// drops the options of a login.
 const SETTINGS: &str = "SET tcp_user_timeout = '5s'; SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 1; \
-                        SET enable_seqscan = off; SET jit = off";
+                        SET enable_seqscan = off; SET jit = off; \
+                        SELECT set_config(name, 'lz4', false) FROM pg_settings \
+                        WHERE name = 'default_toast_compression' AND 'lz4' = ANY(enumvals)";
 
+/// Why no host took a login.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its words")]
 pub enum LoginError {
     #[error("it does not answer")]
     Silent,
+    #[error("{0:#}")]
+    Password(anyhow::Error),
     #[error(transparent)]
     Failed(#[from] tokio_postgres::Error),
 }
@@ -32,7 +42,7 @@ pub enum LoginError {
 impl LoginError {
     /// Whether the server is down, starting, full or no primary. Otherwise it has refused these settings, or they refuse it.
     pub fn may_pass(&self) -> bool {
-        let Self::Failed(error) = self else { return true };
+        let Self::Failed(error) = self else { return matches!(self, Self::Silent) };
         let socket = std::error::Error::source(error).and_then(|it| it.downcast_ref::<std::io::Error>());
         let passing = [SqlState::CANNOT_CONNECT_NOW, SqlState::TOO_MANY_CONNECTIONS];
         error.is_closed()
@@ -47,9 +57,12 @@ pub struct Hosts {
     tls: MakeRustlsConnect,
     /// The one that took the last login, which is tried first.
     preferred: AtomicUsize,
+    password_file: Mutex<Option<PathBuf>>,
+    has_failed: AtomicBool,
 }
 
 impl Hosts {
+    /// Reads the URL, and the variables that go with it.
     pub fn new(url: &str) -> Result<Self> {
         let mut roots = rustls::RootCertStore::empty();
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
@@ -59,10 +72,25 @@ impl Hosts {
             .with_root_certificates(roots)
             .with_no_client_auth();
         let each = read_url(url, |name| std::env::var(name).ok())?;
-        Ok(Self { each, tls: MakeRustlsConnect::new(tls), preferred: 0.into() })
+        let (preferred, password_file, has_failed) = Default::default();
+        Ok(Self { each, tls: MakeRustlsConnect::new(tls), preferred, password_file, has_failed })
+    }
+
+    /// Its password goes before the URL's and the environment's.
+    pub fn set_password_file(&self, file: Option<PathBuf>) {
+        *self.password_file.lock() = file;
+    }
+
+    /// Whether the last login failed.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Relaxed)
     }
 
     async fn log_in(&self, host: &Config) -> Result<ClientWrapper, LoginError> {
+        let (mut host, file) = (host.clone(), self.password_file.lock().clone());
+        if let Some(file) = file {
+            host.password(read_text(&file).map_err(LoginError::Password)?.trim_end_matches(['\r', '\n']));
+        }
         let (client, connection) = host.connect(self.tls.clone()).await?;
         // Whoever uses the client hears of a failure.
         let client = ClientWrapper::new(client, tokio::spawn(async { _ = connection.await }));
@@ -81,11 +109,16 @@ impl Manager for Hosts {
             match within(LOGIN_TIMEOUT, self.log_in(&self.each[nth])).await {
                 Some(Ok(client)) => {
                     self.preferred.store(nth, Relaxed);
+                    self.has_failed.store(false, Relaxed);
                     return Ok(client);
                 }
                 Some(Err(error)) if failure.may_pass() => failure = error,
                 Some(Err(_)) | None => {}
             }
+        }
+        if !self.has_failed.swap(true, Relaxed) {
+            let cause = std::error::Error::source(&failure).map(tracing::field::display);
+            tracing::warn!(%failure, cause, "cannot log in to PostgreSQL");
         }
         Err(failure)
     }

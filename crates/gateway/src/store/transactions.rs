@@ -5,9 +5,10 @@ use std::ops::Range;
 use anyhow::{Context, ensure};
 use epochal_protocol::{ClientId, NetworkId, codec};
 
-use crate::config::Place;
+use crate::config::{Database, Place};
 use crate::error::Error;
 use crate::store::embedded::{self, Embedded};
+use crate::store::grouping::{Group, Rows, Scan};
 use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
 use crate::store::postgres::{self, Postgres, TIMEOUT};
 use crate::timer::within;
@@ -36,9 +37,11 @@ impl Store {
                 Embedded::open(folder)
                     .with_context(|| format!("cannot open the store {}", folder.display()))?,
             ),
-            Place::Postgres(url) => {
+            Place::Postgres(url, database) => {
                 let open = async {
-                    let store = Postgres::reach(url, format!("client {client} of network {network}")).await?;
+                    let store =
+                        Postgres::reach(url, database, format!("client {client} of network {network}"))
+                            .await?;
                     in_time(store.demand_sessions()).await?;
                     in_time(store.make_table()).await.map(|()| store)
                 };
@@ -79,7 +82,9 @@ impl Store {
                 ensure!(folder.is_dir(), "there is no folder {}", folder.display());
                 Self::Embedded(Embedded::open(folder)?)
             }
-            Place::Postgres(url) => Self::Postgres(Postgres::reach(url, String::new()).await?),
+            Place::Postgres(url, database) => {
+                Self::Postgres(Postgres::reach(url, database, String::new()).await?)
+            }
         };
         let identity = store.get(Table::Identity.key(&[])).await?.context("it is empty")?;
         let (format, its_network, its_client): (u32, NetworkId, ClientId) = codec::decode(&identity)?;
@@ -93,6 +98,18 @@ impl Store {
     /// Whether others can write to it, or take it back, while this process runs.
     pub fn is_shared(&self) -> bool {
         matches!(self, Self::Postgres(_))
+    }
+
+    /// Takes new settings, if it is in PostgreSQL.
+    pub fn configure(&self, database: &Database) {
+        if let Self::Postgres(store) = self {
+            store.pool.configure(database);
+        }
+    }
+
+    /// Whether its last login failed.
+    pub fn refuses_logins(&self) -> bool {
+        matches!(self, Self::Postgres(store) if store.pool.refuses_logins())
     }
 
     /// Returns once it can take no more writes until it is opened again, and says why.
@@ -145,6 +162,23 @@ impl Store {
         }
     }
 
+    /// The first so many rows of each range.
+    ///
+    /// A [shared](Self::is_shared) store may go back between any two reads, so it gives them all as of one moment. A folder only moves
+    /// on, and reads them in this order.
+    pub async fn scan_each(&self, scans: Vec<Scan>) -> Result<Vec<Rows>, Error> {
+        if let Self::Postgres(store) = self {
+            let (mut all, _) = attempt(store.read_at_once(Group { scans, ..Group::default() })).await?;
+            all.iter_mut().for_each(|rows| rows.sort());
+            return Ok(all);
+        }
+        let mut all = Vec::with_capacity(scans.len());
+        for (range, limit) in scans {
+            all.push(self.scan(range, limit).await?);
+        }
+        Ok(all)
+    }
+
     pub async fn begin(&self, lock: Lock) -> Result<Transaction, Error> {
         Ok(match self {
             Self::Embedded(store) => {
@@ -160,6 +194,15 @@ impl Transaction {
         match self {
             Self::Embedded(transaction) => attempt(transaction.store.get_many(keys)).await,
             Self::Postgres(transaction) => attempt(transaction.get_many(keys)).await,
+        }
+    }
+
+    /// All the rows of a range, in order. It needs no second connection, which the server may not allow.
+    pub async fn scan(&self, range: Range<Key>) -> Result<Vec<(Key, Value)>, Error> {
+        let (end, limit) = (Direction::Up, usize::MAX);
+        match self {
+            Self::Embedded(transaction) => attempt(transaction.store.scan(range, end, limit)).await,
+            Self::Postgres(transaction) => attempt(transaction.scan(range, end, limit, Vec::new())).await,
         }
     }
 

@@ -9,7 +9,7 @@
 //! The log has two ranges. Above the *archived* position a member vouches by holding the entries. Up to it, it may
 //! instead sample the public archives. Samples cannot find one missing entry, so that position moves only when a quorum
 //! says, with `VouchArchives`, that it has compared all of the newly covered range in every archive that the ledger
-//! names. `docs/history.md` has the argument.
+//! names. `docs/operate/history.md` has the argument.
 
 use epochal_protocol::{Epoch, MemberId, Outcome, Position, Refusal};
 

@@ -5,14 +5,14 @@
 
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
 use epochal_protocol::{
-    Account, AccountId, ApprovalRule, ClientId, Currency, Freeze, MemberId, Operation, Outcome, Position,
-    Refusal, Transfer,
+    Account, AccountId, ApprovalRule, Caps, ClientId, Currency, Freeze, MemberId, Operation, Outcome,
+    Position, Refusal, SCHEME_FROM_VERSION, Transfer,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
 use crate::lists;
 use crate::notes::Savepoint;
-use crate::operations::{clients, quota, spending};
+use crate::operations::{clients, quota, scheme, spending};
 
 /// The transfers that an operation spells out. Their accounts are worth prefetching.
 pub fn transfers_in(operation: &Operation) -> &[Transfer] {
@@ -71,6 +71,23 @@ pub fn guard(
     Ok(Outcome::Done)
 }
 
+/// Sets an allowance for the operator. From protocol version 4, one for the account's owner caps what that pays from it.
+pub fn allow_as_operator(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    id: AccountId,
+    client: ClientId,
+    caps: Option<Caps>,
+) -> Verdict {
+    let account = read_members(context, member, id)?;
+    if client != account.owner || context.registry.header.version < SCHEME_FROM_VERSION {
+        return spending::set_allowance(context, account.owner, id, client, caps);
+    }
+    spending::set_caps(context, member, id, client, caps)?;
+    write(context, id, Account { is_capped: caps.is_some(), ..account })?;
+    Ok(Outcome::Done)
+}
+
 /// Makes a batch of transfers in order. With `all_or_nothing`, the first refusal undoes those before it.
 pub fn transfer(
     context: &mut ExecutionContext,
@@ -99,7 +116,27 @@ pub fn transfer(
 }
 
 /// Makes one transfer, and returns both accounts as they were.
+#[inline]
 pub fn pay(
+    context: &mut ExecutionContext,
+    client: ClientId,
+    transfer: &Transfer,
+) -> Result<[(AccountId, Account); 2], Failure> {
+    if scheme::may_be_too_large(context, transfer) {
+        check_large(context, client, transfer)?;
+    }
+    pay_any_amount(context, client, transfer)
+}
+
+/// It reads the accounts apart, so that other transfers carry nothing for it.
+#[cold]
+fn check_large(context: &mut ExecutionContext, client: ClientId, transfer: &Transfer) -> Result<(), Failure> {
+    let parties = parties(context, client, transfer)?;
+    scheme::check_transfer(context, &parties, transfer.amount)
+}
+
+/// The same with no regard to the largest amount. That does not bind a return, since what was received must be able to go back.
+pub fn pay_any_amount(
     context: &mut ExecutionContext,
     client: ClientId,
     transfer: &Transfer,

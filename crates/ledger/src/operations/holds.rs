@@ -18,7 +18,7 @@ use crate::context::{ExecutionContext, Failure, Verdict, require};
 use crate::hold_shares::{Pair, SHARED_FROM_VERSION};
 use crate::hold_table::Charge;
 use crate::limits::MAX_EXPIRIES_PER_BLOCK;
-use crate::operations::{accounts, clients, quota, spending};
+use crate::operations::{accounts, clients, quota, scheme, spending};
 use crate::registry::Header;
 use crate::state::Damage;
 
@@ -32,7 +32,7 @@ pub fn place(
     deadline: Option<Time>,
 ) -> Verdict {
     let after = |seconds: u32| context.time + Duration::from_secs(seconds.into());
-    let expires = match seconds {
+    let mut expires = match seconds {
         UNTIL_DEADLINE => deadline.expect("no such request parses without a deadline"),
         seconds => after(seconds),
     };
@@ -49,12 +49,14 @@ pub fn place(
     quota::check_hold(&context.registry, member)?;
     let mut pair = None;
     if context.registry.header.version >= SHARED_FROM_VERSION {
-        let payee = clients::member(context, payee.owner)?;
-        quota::check_share(context.state, &context.registry, *pair.insert(Pair { payer: member, payee }))?;
+        let pair = *pair.insert(Pair { payer: member, payee: clients::member(context, payee.owner)? });
+        expires = expires.min(scheme::check_hold(context, pair, &transfer, payer.currency)?);
+        quota::check_share(context.state, &context.registry, pair)?;
     }
 
     post_step(context, &transfer, Account { held: payer.held + transfer.amount, ..debited }, payee)?;
-    let charge = Charge { client, day: Charge::day_of(context.registry.header.cutoff) };
+    let day = Charge::day_of(context.registry.header.cutoff);
+    let charge = Charge { client, day, owner_too: payer.is_capped && payer.owner != client };
     let charge = spending::count(context, client, &payer, &transfer)?.then_some(charge);
     let registry = Arc::make_mut(&mut context.registry);
     registry[member].usage.holds += 1;

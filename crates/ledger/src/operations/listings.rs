@@ -13,7 +13,7 @@ use epochal_protocol::{
     Overseer, Position, PublicKey, Refusal, SettlementAccount, is_bic, is_name,
 };
 
-use crate::context::{ExecutionContext, Verdict, require};
+use crate::context::{ExecutionContext, Failure, Verdict, require};
 use crate::operations::{accounts, clients};
 use crate::registry::Registry;
 
@@ -28,7 +28,23 @@ pub fn set_endpoints(
 }
 
 pub fn set_accounts(context: &mut ExecutionContext, member: MemberId, ids: &[AccountId]) -> Verdict {
-    require(ids.len() <= MAX_SETTLEMENT_ACCOUNTS, Refusal::InvalidListing)?;
+    let listed = listable(context, member, ids, MAX_SETTLEMENT_ACCOUNTS)?;
+    require(
+        ids.iter().all(|&id| context.registry.scheme.participant_at(id).is_none()),
+        Refusal::AccountListed,
+    )?;
+    context.edit().profile_mut(member).edit_listing(|listing| listing.accounts = listed);
+    Ok(Outcome::Done)
+}
+
+/// The accounts with their currencies, if a member could list them under one BIC that may have `most`.
+pub fn listable(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    ids: &[AccountId],
+    most: usize,
+) -> Result<Vec<SettlementAccount>, Failure> {
+    require(ids.len() <= most, Refusal::InvalidListing)?;
     let (mut listed, mut currencies) = (Vec::new(), BTreeSet::new());
     for &id in ids {
         let account = accounts::read_members(context, member, id)?;
@@ -36,8 +52,7 @@ pub fn set_accounts(context: &mut ExecutionContext, member: MemberId, ids: &[Acc
         require(currencies.insert(account.currency), Refusal::InvalidListing)?;
         listed.push(SettlementAccount { currency: account.currency, account: id });
     }
-    context.edit().profile_mut(member).edit_listing(|listing| listing.accounts = listed);
-    Ok(Outcome::Done)
+    Ok(listed)
 }
 
 /// Keeps the key before as well, so that a rotation refuses no payment that is on its way.
@@ -100,10 +115,15 @@ pub fn may_set_bic(registry: &Registry, member: MemberId, bic: Option<&str>) -> 
     require(bic.is_none_or(is_bic), Refusal::InvalidListing)?;
     let present = registry.profiles.get(member).and_then(|profile| profile.listing().bic.as_deref());
     require(present != bic, Refusal::AlreadyApproved)?;
-    let is_taken = registry.profiles.iter().any(|(_, profile)| profile.listing().bic.as_deref() == bic);
-    require(bic.is_none() || !is_taken, Refusal::BicInUse)?;
+    require(!bic.is_some_and(|bic| is_taken(registry, bic)), Refusal::BicInUse)?;
     let changes = registry.profiles.get(member).map_or(0, |profile| profile.listing().former_bics.len());
     require(bic.is_none() || changes < MAX_BIC_CHANGES, Refusal::TooMany)
+}
+
+/// Whether a member or an indirect participant has this BIC.
+pub fn is_taken(registry: &Registry, bic: &str) -> bool {
+    registry.scheme.participant(bic).is_some()
+        || registry.profiles.iter().any(|(_, profile)| profile.listing().bic.as_deref() == Some(bic))
 }
 
 /// Changes a member's BIC from `position` on.

@@ -4,6 +4,7 @@
 //! nodes are handled in `epoch`.
 
 pub mod accounts;
+pub mod availability;
 pub mod clients;
 pub mod details;
 pub mod holds;
@@ -12,8 +13,10 @@ pub mod listings;
 pub mod motions;
 pub mod netting;
 pub mod nodes;
+pub mod participants;
 pub mod quota;
 pub mod returns;
+pub mod scheme;
 pub mod spending;
 pub mod stake;
 pub mod supply;

@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use epochal_protocol::limits::{MAX_CURRENCIES, MAX_TERM_SECONDS};
 use epochal_protocol::{
-    CurrencyStatus, Domain, GovernorId, Hash, Motion, Outcome, Position, Refusal, Stake, Time,
+    Currency, CurrencyStatus, Date, Domain, GovernorId, Hash, LargestAmount, Motion, Outcome, Position,
+    PublicKey, Refusal, Stake, Time,
 };
 
 use crate::context::{ExecutionContext, Verdict, require};
 use crate::epoch::{evidence, history, roll_call};
 use crate::limits::{APPROVAL_LIFETIME, MAX_MEMBERS, MAX_OPEN_APPROVALS};
 use crate::member::{Member, Removal};
-use crate::operations::{keys, listings, stake};
+use crate::operations::{keys, listings, participants, scheme, stake};
 use crate::registry::{Approval, Governor, MotionText, Phase, Registry};
 use crate::{OpenMotion, Rules};
 
@@ -29,7 +30,7 @@ pub fn approve(
     let is_live = |approval: &Approval| approval.expires > now;
     let approves = |governor: &Governor| governor.approvals.iter().any(|a| a.motion == digest && is_live(a));
     require(!registry.is_enacted(digest) && !approves(&registry.governors[by]), Refusal::AlreadyApproved)?;
-    check(registry, &motion)?;
+    check(registry, &motion, now)?;
 
     let approvals = 1 + registry.governors.iter().filter(|governor| approves(governor)).count() as u32;
     if approvals >= approvals_needed(registry, &motion) {
@@ -57,7 +58,7 @@ pub fn open(registry: &Registry, now: Time) -> Vec<OpenMotion> {
     }
     let report = |MotionText { digest: approved, number, motion }: &MotionText| {
         let approvals = live.get(approved)?;
-        if *approved != digest(registry, motion) || check(registry, motion).is_err() {
+        if *approved != digest(registry, motion) || check(registry, motion, now).is_err() {
             return None;
         }
         Some(OpenMotion {
@@ -92,15 +93,35 @@ fn approvals_needed(registry: &Registry, motion: &Motion) -> u32 {
 /// Identifies a motion. Each digest is carried out at most once.
 fn digest(registry: &Registry, motion: &Motion) -> Hash {
     let mut digest = first_digest(registry, motion);
-    // These two can be undone, and their occasion then comes again. The governors must be able to decide anew.
-    if matches!(motion, Motion::UpholdKeyChange { .. } | Motion::ReplaceGovernor { .. })
-        && registry.header.version >= 3
-    {
+    // These can be undone, and their occasion then comes again. The governors must be able to decide anew.
+    let recurs = matches!(motion, Motion::UpholdKeyChange { .. } | Motion::ReplaceGovernor { .. });
+    if (recurs || setting_of(motion).is_some()) && registry.header.version >= 3 {
         while registry.is_enacted(digest) {
             digest = Domain::MOTION.digest(&(motion, digest));
         }
     }
     digest
+}
+
+/// One value of the scheme. None has a revision: a motion that sets it voids the open approvals of all others that would.
+#[derive(PartialEq)]
+enum Setting<'a> {
+    Cutoff(Date),
+    TimeLimit,
+    LargestAmount(Currency),
+    Participant(&'a str),
+}
+
+fn setting_of(motion: &Motion) -> Option<Setting<'_>> {
+    match motion {
+        Motion::SetCutoff(change) => Some(Setting::Cutoff(change.from)),
+        Motion::SetTimeLimit { .. } => Some(Setting::TimeLimit),
+        Motion::SetLargestAmount { currency, .. } => Some(Setting::LargestAmount(*currency)),
+        Motion::AddParticipant { bic, .. } | Motion::DropParticipant { bic } => {
+            Some(Setting::Participant(bic))
+        }
+        _ => None,
+    }
 }
 
 /// A motion that changes something is hashed together with what it changes: the run of absences that a
@@ -111,7 +132,13 @@ fn first_digest(registry: &Registry, motion: &Motion) -> Hash {
         Motion::Admit { .. }
         | Motion::EarlyClose { .. }
         | Motion::WaiveHistory { .. }
-        | Motion::WaiveCheckpoints { .. } => None,
+        | Motion::WaiveCheckpoints { .. }
+        | Motion::SetCutoff(_)
+        | Motion::SetTimeLimit { .. }
+        | Motion::SetLargestAmount { .. }
+        | Motion::AddParticipant { .. }
+        | Motion::DropParticipant { .. }
+        | Motion::AdmitWithoutNode { .. } => None,
         Motion::AddArchive { .. } | Motion::DropArchive { .. } => Some(registry.header.history.dropped),
         Motion::Remove { member } => {
             if let Some(member) = registry.member(*member).filter(|member| member.seat.is_none()) {
@@ -156,7 +183,7 @@ fn first_digest(registry: &Registry, motion: &Motion) -> Hash {
 ///
 /// Setting a value that is already in force is refused as `AlreadyApproved`, so that a late approval does not
 /// start the motion again.
-fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
+fn check(registry: &Registry, motion: &Motion, now: Time) -> Result<(), Refusal> {
     match motion {
         Motion::Admit { node_key, .. } => {
             require(!registry.uses_node_key(*node_key), Refusal::KeyInUse)?;
@@ -237,6 +264,19 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
         Motion::Evict { member } | Motion::Acquit { member } => {
             require(registry.member(*member).ok_or(Refusal::UnknownMember)?.accused, Refusal::NotAccused)
         }
+        Motion::SetCutoff(change) => scheme::may_set_cutoff(registry, change, now),
+        Motion::SetTimeLimit { seconds } => scheme::may_set_time_limit(registry, *seconds),
+        &Motion::SetLargestAmount { currency, amount, holds_only } => {
+            let largest = amount.map(|amount| LargestAmount { currency, amount, holds_only });
+            scheme::may_set_largest_amount(registry, currency, largest)
+        }
+        Motion::AddParticipant { sponsor, bic, name } => participants::may_add(registry, *sponsor, bic, name),
+        Motion::DropParticipant { bic } => {
+            require(registry.scheme.participant(bic).is_some(), Refusal::UnknownParticipant)
+        }
+        Motion::AdmitWithoutNode { .. } => {
+            require(registry.header.members.len() < MAX_MEMBERS as u64, Refusal::TooMany)
+        }
         Motion::SetBic { member, bic } => listings::may_set_bic(registry, *member, bic.as_deref()),
         Motion::SetOverseer { overseer } => {
             overseer.iter().try_for_each(listings::check_overseer)?;
@@ -262,11 +302,27 @@ fn drop_approvals(registry: &mut Registry, digest: Hash) {
 }
 
 fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion, position: Position) -> Outcome {
-    let unbonded_at = context.unbonded_at();
+    let (unbonded_at, now) = (context.unbonded_at(), context.time);
     let registry = context.edit();
     registry.add_enacted(digest);
     drop_approvals(registry, digest);
+    if let Some(setting) = setting_of(&motion) {
+        void_motions(registry, |other| setting_of(other).is_some_and(|its| its == setting));
+    }
     match motion {
+        Motion::AdmitWithoutNode { name, operator_key, .. } => {
+            // Nobody has the secret of a hash, and no other node has it as its key, since each has proved possession.
+            let member = Member::new(name, operator_key, PublicKey(digest.0), String::new(), Stake(0));
+            return Outcome::Created(registry.add_member(member).0.into());
+        }
+        Motion::SetCutoff(change) => scheme::set_cutoff(registry, change, now),
+        Motion::SetTimeLimit { seconds } => registry.edit_scheme(|scheme| scheme.time_limit = seconds),
+        Motion::SetLargestAmount { currency, amount, holds_only } => {
+            let largest = amount.map(|amount| LargestAmount { currency, amount, holds_only });
+            scheme::set_largest_amount(registry, currency, largest);
+        }
+        Motion::AddParticipant { sponsor, bic, name } => participants::add(registry, sponsor, bic, name),
+        Motion::DropParticipant { bic } => participants::drop(registry, &bic, position),
         Motion::Admit { name, operator_key, node_key, address, ceiling, .. } => {
             let ceiling = ceiling.unwrap_or(registry.header.default_ceiling);
             let id = registry.add_member(Member::new(name, operator_key, node_key, address, ceiling));

@@ -16,7 +16,7 @@ use epochal_protocol::{
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
 use crate::notes::{self, Key, Savepoint};
-use crate::operations::{accounts, clients, spending};
+use crate::operations::{accounts, clients, scheme, spending};
 
 /// They include the sender's key, so that replacing or revoking a stolen key also stops what the thief has queued.
 fn terms(key: Option<PublicKey>, transfer: &Transfer, set: Option<Hash>) -> Hash {
@@ -33,7 +33,8 @@ pub fn queue(
     position: Position,
     deadline: Option<Time>,
 ) -> Verdict {
-    let [payer, _] = accounts::parties(context, client, transfer)?;
+    let parties @ [payer, _] = accounts::parties(context, client, transfer)?;
+    scheme::check_transfer(context, &parties, transfer.amount)?;
     let can_settle = first_too_large(others.iter().chain([transfer])).is_none();
     require(can_settle || context.registry.header.version < 3, Refusal::Overflow)?;
     let queued = Queued {

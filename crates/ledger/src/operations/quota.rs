@@ -55,7 +55,6 @@ pub fn allows_ring(registry: &Registry, payer: Option<MemberId>) -> bool {
 mod tests {
     use std::sync::Arc;
 
-    use epochal_protocol::log_tree::Frontier;
     use epochal_protocol::state_tree::FIRST_ACCOUNT;
     use epochal_protocol::*;
 
@@ -92,16 +91,7 @@ mod tests {
             sign(Sender::Operator(member), 0, Operation::RegisterClient { key: key.public() }),
         ];
         let context = ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
-        let mut run = Run::new(context, Epoch(1), Frontier::default());
-        run.execute(&requests).unwrap();
-        let execution = run.finish(LedgerHead {
-            epoch: Epoch(1),
-            position: Position(0),
-            time: Time(1),
-            log_root: Hash::ZERO,
-            state_root: Hash::ZERO,
-            effects_hash: Hash::ZERO,
-        });
+        let execution = Run::alone(context, &requests);
 
         assert_eq!(state.get(FIRST_ACCOUNT + 1).unwrap(), account.to_record());
         assert_eq!(execution.skipped, [(0, Skip::WindowQuota)]);

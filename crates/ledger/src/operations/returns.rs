@@ -86,7 +86,7 @@ pub fn pay_back(
 ) -> Verdict {
     if context.registry.header.version == 1 {
         require((Position(1)..position).contains(&original.position), Refusal::UnknownPayment)?;
-        return accounts::pay(context, client, transfer).map(|_| Outcome::Done);
+        return accounts::pay_any_amount(context, client, transfer).map(|_| Outcome::Done);
     }
     let member = clients::member(context, client)?;
     let note = notes::get::<Returnable>(context, member, Key::Payment(original))?;
@@ -98,7 +98,7 @@ pub fn pay_back(
         if context.registry.header.version >= 3 { Refusal::UnknownPayment } else { Refusal::NotPayee };
     require(accounts::read(context, payee)?.owner == client, refusal)?;
     note.value.left = left.checked_sub(transfer.amount).ok_or(Refusal::ReturnTooLarge)?;
-    accounts::pay(context, client, transfer)?;
+    accounts::pay_any_amount(context, client, transfer)?;
     note.save(context)?;
     Ok(Outcome::Done)
 }

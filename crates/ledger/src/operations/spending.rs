@@ -1,6 +1,6 @@
 //! Who may pay from an account besides its owner, and which payments need a second key.
 //!
-//! An owner's payment from an account without a rule reads none of this. Any other is [checked](check) before it is made,
+//! An owner's payment from an account without a rule or a cap reads none of this. Any other is [checked](check) before it is made,
 //! and [counted](count) afterwards. An approval is a request of its own, so no request has a second signature to verify.
 
 use std::time::Duration;
@@ -8,7 +8,8 @@ use std::time::Duration;
 use epochal_protocol::notes::{Allowance, Guard};
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
 use epochal_protocol::{
-    Account, AccountId, ApprovalRule, Caps, ClientId, Domain, MemberId, Outcome, Position, Refusal, Transfer,
+    Account, AccountId, ApprovalRule, Caps, ClientId, Domain, MemberId, Outcome, Position, Refusal,
+    SCHEME_FROM_VERSION, Transfer,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
@@ -16,6 +17,9 @@ use crate::hold_table::Charge;
 use crate::notes::{self, Key, NEVER, Note};
 use crate::operations::clients;
 use crate::state::Damage;
+
+/// No change of the cut-off puts the end of a day off by this much.
+const LONGEST_DELAY: Duration = Duration::from_hours(3 * 24);
 
 /// It includes the approver's key, so that replacing or revoking a stolen key also ends what the thief has approved.
 fn approval_key(
@@ -31,8 +35,8 @@ fn approval_key(
 /// What a payment uses up.
 #[derive(Default)]
 struct Permit {
-    /// As it is to be after the payment.
-    allowance: Option<Note<Allowance>>,
+    /// The sender's allowance, and the account's caps. Each is as it is to be after the payment.
+    allowances: [Option<Note<Allowance>>; 2],
     approval: Option<Note<ClientId>>,
 }
 
@@ -60,7 +64,7 @@ pub fn count(
 
 #[inline]
 fn is_plain(client: ClientId, payer: &Account) -> bool {
-    payer.owner == client && !payer.needs_approval
+    payer.owner == client && !payer.needs_approval && !payer.is_capped
 }
 
 #[cold]
@@ -70,10 +74,10 @@ fn use_permit(
     payer: Account,
     transfer: &Transfer,
 ) -> Result<bool, Failure> {
-    let Permit { allowance, approval } = permit(context, client, payer, transfer)?;
-    allowance.iter().try_for_each(|note| note.save(context))?;
+    let Permit { allowances, approval } = permit(context, client, payer, transfer)?;
+    allowances.iter().flatten().try_for_each(|note| note.save(context))?;
     approval.into_iter().try_for_each(|note| note.remove(context))?;
-    Ok(allowance.is_some())
+    Ok(allowances.iter().any(Option::is_some))
 }
 
 #[cold]
@@ -84,15 +88,14 @@ fn permit(
     transfer: &Transfer,
 ) -> Result<Permit, Failure> {
     let (member, mut permit) = (clients::member(context, payer.owner)?, Permit::default());
-    if payer.owner != client && !is_sweep(context, member, client, transfer.to)? {
-        let note = notes::get::<Allowance>(context, member, Key::Allowance(transfer.from, client))?;
-        let mut note = note.ok_or(Refusal::NotOwner)?;
-        let (caps, today) = (note.value.caps.ok_or(Refusal::NotOwner)?, context.registry.header.cutoff);
-        require(transfer.amount <= caps.per_payment, Refusal::AbovePaymentCap)?;
-        let spent = if note.value.day == today { note.value.spent } else { 0 };
-        require(transfer.amount <= caps.per_day.saturating_sub(spent), Refusal::AboveDailyCap)?;
-        (note.value.day, note.value.spent) = (today, spent + transfer.amount);
-        permit.allowance = Some(note);
+    if (payer.owner != client || payer.is_capped) && !is_sweep(context, member, client, transfer.to)? {
+        if payer.owner != client {
+            permit.allowances[0] = Some(draw(context, member, client, transfer)?);
+        }
+        // The caps bind other clients too, or the owner could pass them by giving one an allowance.
+        if payer.is_capped {
+            permit.allowances[1] = Some(draw(context, member, payer.owner, transfer)?);
+        }
     }
     if let Some(Note { value: guard, .. }) =
         notes::get::<Guard>(context, member, Key::ApprovalRule(transfer.from))?
@@ -103,6 +106,23 @@ fn permit(
         permit.approval = Some(approval.ok_or(Refusal::NotApproved)?);
     }
     Ok(permit)
+}
+
+/// A client's caps on the payer's account, with this payment counted, if it fits within them.
+fn draw(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    client: ClientId,
+    transfer: &Transfer,
+) -> Result<Note<Allowance>, Failure> {
+    let note = notes::get::<Allowance>(context, member, Key::Allowance(transfer.from, client))?;
+    let mut note = note.ok_or(Refusal::NotOwner)?;
+    let (caps, today) = (note.value.caps.ok_or(Refusal::NotOwner)?, context.registry.header.cutoff);
+    require(transfer.amount <= caps.per_payment, Refusal::AbovePaymentCap)?;
+    let spent = if note.value.day == today { note.value.spent } else { 0 };
+    require(transfer.amount <= caps.per_day.saturating_sub(spent), Refusal::AboveDailyCap)?;
+    (note.value.day, note.value.spent) = (today, spent + transfer.amount);
+    Ok(note)
 }
 
 /// Whether the client is the member's treasury, and owns the account that it pays.
@@ -122,10 +142,17 @@ fn is_sweep(
 /// Gives back to an allowance what a hold took of it, unless that was on an earlier day.
 pub fn refund(context: &mut ExecutionContext, charge: Charge, transfer: &Transfer) -> Result<(), Failure> {
     let member = clients::member(context, charge.client)?;
-    let note = notes::get::<Allowance>(context, member, Key::Allowance(transfer.from, charge.client))?;
-    if let Some(mut note) = note.filter(|note| Charge::day_of(note.value.day) == charge.day) {
-        note.value.spent -= transfer.amount;
-        note.save(context)?;
+    let mut owner = None;
+    if charge.owner_too {
+        owner = Account::from_record(&context.state.get(FIRST_ACCOUNT + transfer.from.0)?).map(|it| it.owner);
+    }
+    for client in [charge.client].into_iter().chain(owner) {
+        let note = notes::get::<Allowance>(context, member, Key::Allowance(transfer.from, client))?;
+        if let Some(mut note) = note.filter(|note| Charge::day_of(note.value.day) == charge.day) {
+            // The count may have begun afresh if the cut-off was put off on the day of the move to protocol version 4.
+            note.value.spent = note.value.spent.saturating_sub(transfer.amount);
+            note.save(context)?;
+        }
     }
     Ok(())
 }
@@ -138,14 +165,28 @@ pub fn set_allowance(
     client: ClientId,
     caps: Option<Caps>,
 ) -> Verdict {
-    let (member, key) = (clients::member(context, owner)?, Key::Allowance(account, client));
+    let member = clients::member(context, owner)?;
     require(client != owner && clients::member(context, client)? == member, Refusal::UnknownClient)?;
+    set_caps(context, member, account, client, caps).map(|()| Outcome::Done)
+}
+
+/// Notes a client's caps on one of the member's accounts. The count of an allowance that is revoked lasts until its day has ended.
+pub fn set_caps(
+    context: &mut ExecutionContext,
+    member: MemberId,
+    account: AccountId,
+    client: ClientId,
+    caps: Option<Caps>,
+) -> Result<(), Failure> {
+    let (key, header) = (Key::Allowance(account, client), &context.registry.header);
+    let kept_until =
+        if header.version >= SCHEME_FROM_VERSION { header.cutoff + LONGEST_DELAY } else { header.cutoff };
     let old = notes::get::<Allowance>(context, member, key)?.map(|note| note.value);
     let new = match caps {
         Some(_) => Some((NEVER, Allowance { caps, ..old.unwrap_or_default() })),
-        None => old.map(|old| (context.registry.header.cutoff, Allowance { caps, ..old })),
+        None => old.map(|old| (kept_until, Allowance { caps, ..old })),
     };
-    notes::set(context, member, key, new).map(|()| Outcome::Done)
+    notes::set(context, member, key, new)
 }
 
 pub fn set_treasury(context: &mut ExecutionContext, member: MemberId, client: Option<ClientId>) -> Verdict {

@@ -14,6 +14,7 @@ use crate::operations::accounts;
 pub fn set(context: &mut ExecutionContext, id: MemberId, stake: Stake, from: AccountId) -> Verdict {
     let (registry, member) = (&context.registry, &context.registry[id]);
     require(!member.evicted, Refusal::Evicted)?;
+    require(!member.address.is_empty(), Refusal::NoNode)?;
     require(stake >= registry.header.rules.min_stake, Refusal::StakeTooSmall)?;
     // A ceiling is never below the seat, so this never refuses a cut.
     require(stake <= member.ceiling, Refusal::StakeAboveCeiling)?;

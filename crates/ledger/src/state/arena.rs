@@ -9,9 +9,12 @@ use std::ops::{Index, IndexMut, Range};
 use bytemuck::Pod;
 use memmap2::MmapMut;
 
+const SMALL_PAGE_BYTES: usize = 4 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Memory is asked for, and given back, so much at a time. Only what has been written is resident.
 const SEGMENT_BYTES: usize = 4 * HUGE_PAGE_BYTES;
+/// The most segments that are [touched](Segment::touched) ahead of their use.
+const MOST_RESERVED: usize = 16;
 
 /// Items never move as it grows.
 pub(super) struct Arena<T> {
@@ -20,7 +23,7 @@ pub(super) struct Arena<T> {
     item: PhantomData<T>,
 }
 
-struct Segment {
+pub(super) struct Segment {
     map: MmapMut,
     /// The first offset at which a huge page can begin.
     start: usize,
@@ -36,6 +39,48 @@ impl Segment {
             let _ = map.advise(memmap2::Advice::HugePage);
         }
         Self { start: map.as_ptr().align_offset(HUGE_PAGE_BYTES), map }
+    }
+
+    /// One that is resident already. The first touch of memory costs more than all else in caching a page, and in a virtual machine
+    /// up to three seconds for each GiB. So it is better done by other threads than the state's.
+    pub fn touched() -> Self {
+        let mut segment = Self::new(false);
+        segment.map[segment.start..][..SEGMENT_BYTES]
+            .chunks_mut(SMALL_PAGE_BYTES)
+            .for_each(|page| page[0] = 1);
+        segment
+    }
+}
+
+/// Segments that other threads have touched, or have been asked to, for arenas that are about to grow.
+#[derive(Default)]
+pub(super) struct Reserve {
+    ready: Vec<Segment>,
+    awaited: usize,
+}
+
+impl Reserve {
+    /// Whether another segment should be touched, if the arenas will grow by so many bytes. It is then awaited.
+    pub fn order(&mut self, growth: usize) -> bool {
+        let is_wanted = self.ready.len() + self.awaited < MOST_RESERVED.min(growth / SEGMENT_BYTES);
+        self.awaited += usize::from(is_wanted);
+        is_wanted
+    }
+
+    /// Touches segments on this thread, until it holds as many as so many bytes would fill.
+    pub fn fill(&mut self, bytes: usize) {
+        self.ready.extend((self.ready.len()..bytes / SEGMENT_BYTES).map(|_| Segment::touched()));
+    }
+
+    /// Takes the segments of another, which awaits none.
+    pub fn absorb(&mut self, other: Self) {
+        self.ready.extend(other.ready);
+    }
+
+    /// Takes a segment that was ordered.
+    pub fn deliver(&mut self, segment: Segment) {
+        self.awaited -= 1;
+        self.ready.push(segment);
     }
 }
 
@@ -67,6 +112,14 @@ impl<T: Pod> Arena<T> {
         }
         let end = u32::try_from(self.len).expect("an arena has fewer than 2^32 items");
         end - count as u32..end
+    }
+
+    /// Adds one item of any value, in a segment of the `reserve` if it needs another.
+    pub fn grow_from(&mut self, reserve: &mut Reserve) {
+        if self.len == self.segments.len() * Self::PER_SEGMENT {
+            self.segments.extend(reserve.ready.pop());
+        }
+        self.grow(1);
     }
 
     /// Puts the last item in the place of this one.
@@ -164,6 +217,28 @@ mod tests {
     #[should_panic(expected = "is given once")]
     fn an_item_is_not_borrowed_twice() {
         numbered(2).borrow_each([1, 1].into_iter());
+    }
+
+    #[test]
+    fn a_reserve_holds_no_more_than_will_be_used_and_an_arena_takes_a_segment_only_when_it_is_full() {
+        let (mut arena, mut reserve) = (numbered(82), Reserve::default());
+        assert_eq!([(); 2].map(|()| reserve.order(2 * SEGMENT_BYTES - 1)), [true, false]);
+        reserve.deliver(Segment::touched());
+        let left = [(); 2].map(|()| {
+            arena.grow_from(&mut reserve);
+            reserve.ready.len()
+        });
+        arena[83] = [83; _];
+        assert_eq!((left, arena.segments.len(), arena[81][0], arena[83][99_999]), ([1, 0], 2, 81, 83));
+        assert_eq!((0..100).filter(|_| reserve.order(usize::MAX)).count(), MOST_RESERVED);
+    }
+
+    #[test]
+    fn a_reserve_that_was_filled_ahead_orders_only_what_it_still_lacks() {
+        let (mut ahead, mut reserve) = (Reserve::default(), Reserve::default());
+        [SEGMENT_BYTES, 3 * SEGMENT_BYTES - 1, 0].into_iter().for_each(|bytes| ahead.fill(bytes));
+        reserve.absorb(ahead);
+        assert_eq!([(); 2].map(|()| reserve.order(3 * SEGMENT_BYTES)), [true, false]);
     }
 
     #[test]

@@ -10,10 +10,11 @@ use epochal_protocol::state_tree::Record;
 use prefetch_index::prefetch_index;
 use rustc_hash::FxHashMap;
 
-use super::arena::Arena;
+use super::arena::{Arena, Reserve};
 use super::changes::{Changes, Which};
-use super::frame::{CACHE_LINE, Frame};
-use super::page::PageIndex;
+use super::frame::{CACHE_LINE, Frame, PageNodes};
+use super::hashing::Leaf;
+use super::page::{Page, PageIndex, RECORDS_PER_PAGE, leaf_in_page};
 
 /// Pinned pages leave this many places free, so that pages which are read ahead last until they are used.
 const MIN_SPARE: usize = 512;
@@ -26,6 +27,29 @@ const BOOKKEEPING_BYTES: usize = 32;
 /// slot is only a hint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Slot(u32);
+
+impl Slot {
+    /// Its place in any arena that has an item for each slot.
+    pub fn place(self) -> u32 {
+        self.0
+    }
+}
+
+/// A page in its slot. The gap spreads records that have the same place in their pages, as clients' windows do, over all the
+/// sets of the processor's caches.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Content {
+    page: Page,
+    gap: [u8; CACHE_LINE],
+}
+
+impl Content {
+    #[inline]
+    fn record(&self, address: u64) -> &Record {
+        &self.page.as_chunks().0[(address % RECORDS_PER_PAGE) as usize]
+    }
+}
 
 /// Why a page cannot simply be dropped, or had better not be. Its flags are bytes, so that an arena can hold it.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -65,7 +89,9 @@ struct DeltaOnly {
 pub(super) struct Cache {
     slots: Arena<Cached>,
     /// One for each slot.
-    frames: Arena<Frame>,
+    contents: Arena<Content>,
+    /// For those and for the pages' nodes, while the cache is being filled.
+    pub reserve: Reserve,
     /// How many blocks have ended or been abandoned.
     block: u64,
     by_page: FxHashMap<PageIndex, Slot>,
@@ -82,15 +108,16 @@ pub(super) struct Cache {
 }
 
 impl Cache {
-    pub const BYTES_PER_PAGE: usize = size_of::<(Frame, Cached)>() + BOOKKEEPING_BYTES;
+    pub const BYTES_PER_PAGE: usize = size_of::<(Content, PageNodes, Cached)>() + BOOKKEEPING_BYTES;
 
     pub fn new(bytes: usize) -> Self {
         let capacity = (bytes / Self::BYTES_PER_PAGE).max(1);
-        let (slots, frames, by_page, delta_only) = Default::default();
+        let (slots, contents, by_page, delta_only) = Default::default();
         let hints = vec![Slot::default()];
         Self {
             slots,
-            frames,
+            contents,
+            reserve: Reserve::default(),
             block: 0,
             by_page,
             hints,
@@ -157,7 +184,7 @@ impl Cache {
     pub fn prefetch_record(&self, address: u64) {
         let slot = self.hints[self.hint_of(PageIndex::of(address))];
         self.prefetch_slot(slot);
-        self.frames.get(slot.0).inspect(|frame| prefetch_index(frame.record(address), 0));
+        self.contents.get(slot.0).inspect(|content| prefetch_index(content.record(address), 0));
     }
 
     /// Starts to bring in a slot, which need not exist.
@@ -167,13 +194,26 @@ impl Cache {
     }
 
     #[inline]
-    pub fn frame(&self, slot: Slot) -> &Frame {
-        &self.frames[slot.0]
+    pub fn page(&self, slot: Slot) -> &Page {
+        &self.contents[slot.0].page
     }
 
-    /// The frames in these slots, which must all differ.
-    pub fn frames_mut(&mut self, slots: impl Iterator<Item = Slot>) -> Vec<&mut Frame> {
-        self.frames.borrow_each(slots.map(|slot| slot.0))
+    /// The leaf that has this address, in the page in this slot.
+    #[inline]
+    pub fn leaf(&self, slot: Slot, address: u64) -> &Leaf {
+        &self.page(slot).as_chunks().0[leaf_in_page(address)]
+    }
+
+    #[inline]
+    pub fn record(&self, slot: Slot, address: u64) -> &Record {
+        self.contents[slot.0].record(address)
+    }
+
+    /// Gives another value to a record whose page is pinned for it already.
+    #[inline]
+    pub fn overwrite(&mut self, slot: Slot, address: u64, record: Record) -> Record {
+        let records = self.contents[slot.0].page.as_chunks_mut().0;
+        std::mem::replace(&mut records[(address % RECORDS_PER_PAGE) as usize], record)
     }
 
     /// The delta of a delta-only page.
@@ -181,8 +221,9 @@ impl Cache {
         self.delta_only.get(&page).map(|delta_only| &delta_only.changes)
     }
 
-    /// Caches a page. If it was delta-only, its [`Self::changes`] must have been applied to the frame.
-    pub fn insert(&mut self, page: PageIndex, frame: &Frame) {
+    /// Caches a page, with its nodes at the same place in `inside`. If it was delta-only, its [`Self::changes`] must have been
+    /// applied to the frame.
+    pub fn insert(&mut self, page: PageIndex, frame: &Frame, inside: &mut Arena<PageNodes>) {
         let delta_only =
             self.take_delta_only(page).map(|DeltaOnly { pin_state, changes }| (pin_state, changes.which()));
         let ((pin_state, written), len) = (delta_only.unwrap_or_default(), self.slots.len());
@@ -196,12 +237,14 @@ impl Cache {
             let slot = self.victim(false);
             let evicted = std::mem::replace(&mut self.slots[slot.0], cached);
             self.by_page.remove(&PageIndex(evicted.page));
-            self.frames[slot.0] = *frame;
             slot
         } else {
-            self.frames.push(frame);
+            self.contents.grow_from(&mut self.reserve);
+            inside.grow_from(&mut self.reserve);
             Slot(self.slots.push(&cached))
         };
+        self.contents[slot.0].page = frame.bytes;
+        inside[slot.0] = frame.nodes;
         self.pinned += usize::from(pin_state.pins > 0);
         self.note_place(page, slot);
     }
@@ -226,7 +269,7 @@ impl Cache {
     /// Writes a record. If this block has not written it before, returns its old value and takes a pin on the page.
     #[inline]
     pub fn write(&mut self, slot: Slot, address: u64, record: Record) -> Option<Record> {
-        let old = std::mem::replace(self.frames[slot.0].record_mut(address), record);
+        let old = self.overwrite(slot, address, record);
         let cached = &mut self.slots[slot.0];
         if cached.block != self.block {
             (cached.block, cached.written_in_block) = (self.block, Which::default());
@@ -249,7 +292,7 @@ impl Cache {
     pub fn unwrite(&mut self, was: Slot, address: u64, old: Record) {
         let page = PageIndex::of(address);
         match self.follow(page, was) {
-            Some(slot) => *self.frames[slot.0].record_mut(address) = old,
+            Some(slot) => _ = self.overwrite(slot, address, old),
             None => self.delta_only_mut(page).changes.set(address, old),
         }
         self.unpin(page, was);
@@ -301,21 +344,26 @@ impl Cache {
         }
     }
 
+    /// Whether [`Self::shrink`] has anything to do.
+    pub fn is_overfull(&self) -> bool {
+        self.pinned > self.capacity - self.spare() || self.slots.len() > self.capacity
+    }
+
     /// Evicts pages until the cache is within its capacity and has unpinned slots to spare. The tree must
     /// already have every write, because a delta-only page is checked against the tree when it is reloaded.
-    pub fn shrink(&mut self) {
+    pub fn shrink(&mut self, inside: &mut Arena<PageNodes>) {
         while self.pinned > self.capacity - self.spare() {
             let slot = self.victim(true);
             let Cached { pin_state, written, page, .. } = self.slots[slot.0];
-            let changes = Changes::of(&self.frame(slot).bytes, written);
-            self.evict(slot);
+            let changes = Changes::of(self.page(slot), written);
+            self.evict(slot, inside);
             self.pinned -= 1;
             self.delta_only_bytes += DELTA_ONLY_BYTES + changes.bytes();
             self.delta_only.insert(PageIndex(page), DeltaOnly { pin_state, changes });
         }
         while self.slots.len() > self.capacity {
             let slot = self.victim(false);
-            self.evict(slot);
+            self.evict(slot, inside);
         }
     }
 
@@ -335,10 +383,11 @@ impl Cache {
             .inspect(|delta_only| self.delta_only_bytes -= DELTA_ONLY_BYTES + delta_only.changes.bytes())
     }
 
-    fn evict(&mut self, slot: Slot) {
+    fn evict(&mut self, slot: Slot, inside: &mut Arena<PageNodes>) {
         self.by_page.remove(&PageIndex(self.slots[slot.0].page));
         self.slots.swap_remove(slot.0);
-        self.frames.swap_remove(slot.0);
+        self.contents.swap_remove(slot.0);
+        inside.swap_remove(slot.0);
         if let Some(moved) = self.slots.get(slot.0) {
             self.note_place(PageIndex(moved.page), slot);
         }

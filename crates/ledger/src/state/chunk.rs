@@ -9,6 +9,7 @@ use epochal_protocol::state_tree::climb;
 use epochal_protocol::{Hash, Invalid};
 
 use super::hashing::{Node, empty, join_pairs};
+use super::packing::{pack, unpack};
 use super::page::LEVELS_IN_PAGE;
 use super::{
     Changes, Damage, PAGE_BYTES, PAGE_DEPTH, Page, PageIndex, PageSource, State, page_hashes, zero_page_hash,
@@ -104,6 +105,7 @@ impl Held {
 pub struct Chunk {
     /// Which pages `bytes` holds, ascending.
     differing: Vec<u8>,
+    /// They are packed if they are fewer than those pages have.
     bytes: Bytes,
     /// The sibling at each level, from the chunk upward.
     path: Vec<Hash>,
@@ -131,7 +133,8 @@ pub struct ProvedChunk {
 impl State {
     /// Begins a chunk under the committed root. It reads nothing from the disk, and leaves the cache as it is.
     pub fn draft_chunk(&self, index: ChunkIndex, held: &Held) -> DraftChunk {
-        let ours = (0..=u8::MAX).map(|nth| (nth, Hash(self.tree.committed(0, index.page(nth).0))));
+        let tree = &self.merkle.lock().tree;
+        let ours = (0..=u8::MAX).map(|nth| (nth, Hash(tree.committed(0, index.page(nth).0))));
         let differs = ours.zip(held.hashes()).filter(|((_, ours), theirs)| ours != theirs);
         let differing: Vec<_> = differs.map(|(ours, _)| ours).collect();
         let (mut pages, mut unread) = (Vec::with_capacity(differing.len()), Vec::new());
@@ -140,13 +143,13 @@ impl State {
             unread.extend(slot.is_none().then(|| (pages.len(), self.committed_changes(index.page(nth)))));
             pages.push(slot.map_or([0; PAGE_BYTES], |slot| self.committed_page(index.page(nth), slot)));
         }
-        let path = self.tree.path(LEVELS_IN_CHUNK, index.0.into()).collect();
+        let path = tree.path(LEVELS_IN_CHUNK, index.0.into()).collect();
         DraftChunk { index, differing, pages, unread, path, source: self.source.clone() }
     }
 
     /// The approximate size of the state in bytes, not counting all-zero regions.
     pub fn size(&self) -> u64 {
-        self.tree.allocated_pages() * PAGE_BYTES as u64
+        self.size.allocated_pages * PAGE_BYTES as u64
     }
 }
 
@@ -176,13 +179,30 @@ impl DraftChunk {
             self.pages[at] = *page;
         }
         let differing = self.differing.iter().map(|&(nth, _)| nth).collect();
-        Ok(Chunk { differing, bytes: self.pages.into_flattened().into(), path: self.path })
+        let bytes = pack(&self.pages).unwrap_or_else(|| self.pages.into_flattened());
+        Ok(Chunk { differing, bytes: bytes.into(), path: self.path })
     }
 }
 
 impl Chunk {
+    /// How many bytes its packing has saved, if it is sound.
+    pub fn saved_bytes(&self) -> usize {
+        (self.differing.len().min(PAGES_PER_CHUNK) * PAGE_BYTES).saturating_sub(self.bytes.len())
+    }
+
+    /// The same chunk with its pages as they are. One that cannot be unpacked stays as it is, and fails its check.
+    pub fn unpacked(self) -> Self {
+        if self.saved_bytes() > 0
+            && let Some(pages) = unpack(&self.bytes, self.differing.len().min(PAGES_PER_CHUNK))
+        {
+            return Self { bytes: pages.into_flattened().into(), ..self };
+        }
+        self
+    }
+
     /// Checks that these pages, with the others that are held, are that chunk of the state with this root.
-    pub fn verify(self, index: ChunkIndex, held: &Held, root: &Hash) -> Result<ProvedChunk, Invalid> {
+    pub fn verify(mut self, index: ChunkIndex, held: &Held, root: &Hash) -> Result<ProvedChunk, Invalid> {
+        self = self.unpacked();
         if self.bytes.len() != self.differing.len() * PAGE_BYTES
             || !self.differing.is_sorted_by(|a, b| a < b)
             || self.path.len() != CHUNK_DEPTH
@@ -273,8 +293,14 @@ mod tests {
     fn a_chunk_that_is_altered_short_or_misplaced_is_refused() {
         let (state, _) = served();
         let (held, root) = (Held::default(), state.committed_root());
-        let good = state.draft_chunk(ChunkIndex::FIRST, &held).finish().unwrap();
+        let packed = state.draft_chunk(ChunkIndex::FIRST, &held).finish().unwrap();
+        let good = packed.clone().unpacked();
+        assert!(packed.saved_bytes() > 0 && good.saved_bytes() == 0);
         for bad in [
+            Chunk { bytes: pack(&[[1; PAGE_BYTES]; 2]).unwrap().into(), ..good.clone() },
+            Chunk { bytes: packed.bytes.slice(1..), ..good.clone() },
+            Chunk { differing: vec![1], ..packed.clone() },
+            Chunk { differing: vec![1; 1 << 20], ..packed.clone() },
             Chunk { bytes: vec![1; 2 * PAGE_BYTES].into(), ..good.clone() },
             Chunk { differing: vec![1], bytes: good.bytes.slice(..PAGE_BYTES), ..good.clone() },
             Chunk { differing: vec![1, 2, 3], ..good.clone() },
@@ -283,7 +309,9 @@ mod tests {
             assert!(bad.verify(ChunkIndex::FIRST, &held, &root).is_err());
         }
         assert!(good.clone().verify(ChunkIndex(1), &held, &root).is_err());
-        assert!(good.verify(ChunkIndex::FIRST, &held, &root).is_ok());
+        assert!(
+            [good, packed].into_iter().all(|chunk| chunk.verify(ChunkIndex::FIRST, &held, &root).is_ok())
+        );
     }
 
     #[test]
@@ -296,7 +324,7 @@ mod tests {
         state.commit(Position(1));
         assert_eq!(state.cached_and_dirty_pages(), (0, 1));
         let chunk = state.draft_chunk(ChunkIndex::FIRST, &Held::default()).finish().unwrap();
-        assert_eq!(chunk.bytes[0], 2);
+        assert_eq!(chunk.unpacked().bytes[0], 2);
     }
 
     #[test]

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
 
 use super::State;
+use super::arena::{Reserve, Segment};
+use super::cache::Cache;
 use super::changes::Changes;
 use super::fetched::FetchedPages;
 use super::page::{Damage, PAGE_BYTES, Page, PageIndex, PageSource};
@@ -24,6 +26,24 @@ pub struct PageFetch {
     pages: Vec<PageIndex>,
     /// For each page that is delta-only, its place in `pages` and its delta.
     deltas: Vec<(usize, Changes)>,
+    /// Whether it also brings memory for the cache to grow into.
+    brings_segment: bool,
+}
+
+/// Memory for the cache of a state that is still being synced. Its first touch is over half the cost of filling a cache. A sync has
+/// time to spare for that, and the replay that follows has none, since the log goes on.
+#[derive(Default)]
+pub struct CacheMemory {
+    reserve: Reserve,
+    pages: usize,
+}
+
+impl CacheMemory {
+    /// Touches the memory for so many more pages, as far as a cache of this size would be filled with them.
+    pub fn add_pages(&mut self, pages: usize, cache_bytes: usize) {
+        self.pages = (self.pages + pages).min(Cache::new(cache_bytes).roomy());
+        self.reserve.fill(self.pages * Cache::BYTES_PER_PAGE);
+    }
 }
 
 impl PageFetch {
@@ -34,7 +54,9 @@ impl PageFetch {
 
     /// Reads and hashes the pages. A failed read brings none, and the state meets the failure when it reads them itself.
     pub fn run(self) -> FetchedPages {
-        self.read().unwrap_or_default()
+        let mut fetched = self.read().unwrap_or_default();
+        fetched.segment = self.brings_segment.then(Segment::touched);
+        fetched
     }
 
     pub(super) fn read(&self) -> Result<FetchedPages, Damage> {
@@ -50,12 +72,12 @@ impl PageFetch {
 impl State {
     /// Whether the cache seems to hold every page, so that looking for missing ones would be a waste of time.
     pub fn is_resident(&self) -> bool {
-        self.cache.len() as u64 >= self.tree.pages()
+        self.cache.len() as u64 >= self.size.pages
     }
 
     /// A page's content, if the cache holds it whole.
     pub(crate) fn cached(&self, page: PageIndex) -> Option<&Page> {
-        Some(&self.cache.frame(self.cache.peek(page)?).bytes)
+        Some(self.cache.page(self.cache.peek(page)?))
     }
 
     /// How many fetched pages may wait outside the cache until they are used.
@@ -76,15 +98,26 @@ impl State {
     /// Plans one step in filling the cache's free room: the fetch of some pages from `from` on, and where to continue.
     /// Gives `None` when there is nothing more to load. Sequential reads cost a fraction of what the same pages would
     /// cost later as misses, with clients waiting.
-    pub fn plan_warming(&self, from: PageIndex) -> Option<(PageFetch, PageIndex)> {
-        let pages: Vec<_> = self.tree.occupied(from).take(self.free_room().min(WARMING_PAGES)).collect();
+    pub fn plan_warming(&mut self, from: PageIndex) -> Option<(PageFetch, PageIndex)> {
+        let pages: Vec<_> =
+            self.merkle.lock().tree.occupied(from).take(self.free_room().min(WARMING_PAGES)).collect();
         let next = PageIndex(pages.last()?.0 + 1);
         let missing: Vec<_> = pages.into_iter().filter(|&page| self.cache.peek(page).is_none()).collect();
-        Some((self.fetch_of(&missing), next))
+        let to_come = self.free_room().min((self.size.pages as usize).saturating_sub(self.cache.len()));
+        let brings_segment = self.cache.reserve.order(to_come * Cache::BYTES_PER_PAGE);
+        Some((PageFetch { brings_segment, ..self.fetch_of(&missing) }, next))
+    }
+
+    /// Has the cache grow into this memory before any other.
+    pub fn take_memory(&mut self, memory: CacheMemory) {
+        self.cache.reserve.absorb(memory.reserve);
     }
 
     /// Caches the pages of such a step, as far as there is still free room.
-    pub fn warm(&mut self, fetched: FetchedPages) -> Result<(), Damage> {
+    pub fn warm(&mut self, mut fetched: FetchedPages) -> Result<(), Damage> {
+        if let Some(segment) = fetched.segment.take() {
+            self.cache.reserve.deliver(segment);
+        }
         let missing = fetched.iter().map(|(page, ..)| page).filter(|&page| self.cache.peek(page).is_none());
         let missing: Vec<_> = missing.take(self.free_room()).collect();
         self.offer([fetched]);
@@ -104,7 +137,7 @@ impl State {
     pub(super) fn fetch_of(&self, pages: &[PageIndex]) -> PageFetch {
         let delta = |(at, &page)| Some((at, self.cache.changes(page)?.clone()));
         let deltas = pages.iter().enumerate().filter_map(delta).collect();
-        PageFetch { source: self.source.clone(), pages: pages.to_vec(), deltas }
+        PageFetch { source: self.source.clone(), pages: pages.to_vec(), deltas, brings_segment: false }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
+use super::arena::Segment;
 use super::frame::Frame;
 use super::hashing::Node;
 use super::page::{Page, PageIndex};
@@ -12,12 +13,14 @@ pub struct FetchedPages {
     pages: Vec<PageIndex>,
     frames: Vec<Frame>,
     hashes: Vec<Node>,
+    /// Memory for the cache, if the fetch was asked for some.
+    pub(super) segment: Option<Segment>,
 }
 
 impl FetchedPages {
     pub(super) fn hash(pages: Vec<PageIndex>, contents: &[Page]) -> Self {
         let (frames, hashes) = Frame::of_each(contents);
-        Self { pages, frames, hashes }
+        Self { pages, frames, hashes, segment: None }
     }
 
     /// The pages as they were read, which may be stale or torn.

@@ -1,19 +1,25 @@
-//! The ledger's records, in pages under one Merkle tree. `docs/state.md` gives the whole picture.
+//! The ledger's records, in pages under one Merkle tree. `docs/internals/state.md` gives the whole picture.
 //!
 //! Blocks are executed before they commit, and nearly all of them do commit. So writes are made in place, and
 //! each speculative block keeps an undo log of the values that it replaced. A roll-back applies that log, and a
 //! read of the committed state looks through it.
+//!
+//! A block that has ended may be hashed on another thread, while later ones are written. Until then its pages keep their slots.
 
 mod arena;
 mod cache;
 mod changes;
 mod chunk;
 mod effects;
+mod ended_block;
 mod fetch;
 mod fetched;
 mod frame;
 mod hashing;
+mod layer;
 mod memory;
+mod merkle;
+mod packing;
 mod page;
 mod page_set;
 mod prover;
@@ -36,21 +42,21 @@ pub use chunk::{
     CHUNK_BYTES, CHUNK_DEPTH, Chunk, ChunkIndex, DraftChunk, Held, PAGES_PER_CHUNK, ProvedChunk,
 };
 pub use effects::Effects;
-use effects::EffectsWriter;
-pub use fetch::PageFetch;
+pub(crate) use ended_block::EndedBlock;
+pub use ended_block::PageHashes;
+pub use fetch::{CacheMemory, PageFetch};
 pub use fetched::FetchedPages;
 use fetched::Offered;
-use frame::Frame;
-use hashing::Node;
+use hashing::hash_leaves;
+use layer::{Replaced, by_leaf, by_page, within};
 pub use memory::MemoryPages;
+use merkle::SharedMerkle;
+pub(crate) use merkle::TreeSize;
 pub use page::{
     Damage, PAGE_BYTES, PAGE_DEPTH, Page, PageIndex, PageSource, RECORDS_PER_PAGE, page_hash, page_hashes,
     zero_page_hash,
 };
-use page::{LEAVES_PER_PAGE, leaf_in_page};
 use prover::Prover;
-use subtrees::Changed;
-use tree::Tree;
 pub use tree::{RootBuilder, state_root};
 pub use write_back::{Flush, Flushed, Update};
 use write_back::{MAX_BATCH, MAX_BATCH_OF_HASHES, WriteBack};
@@ -61,8 +67,6 @@ use crate::parallel;
 const READ_BATCH: usize = 256;
 /// How far ahead a loop prefetches: about as many misses as a core can have under way.
 const AHEAD: usize = 24;
-/// How many written records one thread takes at a time. Their pages stay in the processor's caches between passes.
-const PART: usize = 256;
 /// A block may change this many pages however small the cache is. With fewer, verifying the block's
 /// certificate would cost more than reading its pages.
 const MIN_BLOCK_PAGES: usize = 2048;
@@ -70,16 +74,15 @@ const MIN_BLOCK_PAGES: usize = 2048;
 /// more.
 const MIN_DELTA_ONLY_BYTES: usize = 4 << 20;
 
-/// Ascending pages, each with its hash.
-pub type PageHashes = Arc<[(PageIndex, Hash)]>;
-
 /// An authenticated array of 32-byte records, with a page cache, speculative writes and deferred write-back.
 ///
 /// Every page that is read from the source is checked against the tree, so a corrupt disk yields [`Damage`]
 /// and never a wrong record.
 pub struct State {
     source: Arc<dyn PageSource>,
-    tree: Tree,
+    merkle: SharedMerkle,
+    /// As of the last block that was hashed.
+    size: TreeSize,
     cache: Cache,
     /// Pages that another thread has read, with their hashes. A miss looks here before it reads the source.
     offered: Offered,
@@ -88,21 +91,13 @@ pub struct State {
     /// What the block being executed has replaced, in the order of its first write to each record.
     open: Vec<Replaced>,
     /// What each speculative block replaced, by ascending address. The oldest block is first.
-    layers: VecDeque<Vec<Replaced>>,
-    /// The hashes of the pages that the last call of [`Self::end_block`] wrote, until they are taken.
-    written_hashes: PageHashes,
+    layers: VecDeque<Arc<Vec<Replaced>>>,
+    /// How many of the newest of those have yet to be [hashed](Self::on_hashed).
+    unhashed: usize,
     position: Position,
     write_back: WriteBack,
     /// The pages of the flush in flight, pinned until they can be read back.
     flushing: Option<Vec<(PageIndex, Slot)>>,
-}
-
-/// A record's value before a speculative write. Each holds a pin on its page.
-#[derive(Clone, Copy)]
-struct Replaced {
-    address: u64,
-    slot: Slot,
-    old: Record,
 }
 
 impl State {
@@ -114,15 +109,27 @@ impl State {
         cache_bytes: usize,
         at: Position,
     ) -> Self {
+        Self::open_with_tree(source, RootBuilder::of(page_hashes), cache_bytes, at)
+    }
+
+    pub(crate) fn open_with_tree(
+        source: Arc<dyn PageSource>,
+        tree: RootBuilder,
+        cache_bytes: usize,
+        at: Position,
+    ) -> Self {
+        let merkle = SharedMerkle::new(tree.0);
+        let size = merkle.lock().size();
         Self {
             source,
-            tree: Tree::new(page_hashes),
+            merkle,
+            size,
             cache: Cache::new(cache_bytes),
             offered: Offered::default(),
             prefetched: Vec::new(),
             open: Vec::new(),
             layers: VecDeque::new(),
-            written_hashes: PageHashes::default(),
+            unhashed: 0,
             position: at,
             write_back: WriteBack::new(at),
             flushing: None,
@@ -133,15 +140,14 @@ impl State {
     #[inline]
     pub fn get(&mut self, address: u64) -> Result<Record, Damage> {
         let slot = self.slot_of(address)?;
-        Ok(*self.cache.frame(slot).record(address))
+        Ok(*self.cache.record(slot, address))
     }
 
     /// Reads consecutive records as [`Self::get`] does, but looks each page up only once.
     pub(crate) fn get_run(&mut self, mut address: u64, mut into: &mut [Record]) -> Result<(), Damage> {
         while !into.is_empty() {
             let slot = self.slot_of(address)?;
-            let rest_of_page =
-                &self.cache.frame(slot).bytes.as_chunks().0[(address % RECORDS_PER_PAGE) as usize..];
+            let rest_of_page = &self.cache.page(slot).as_chunks().0[(address % RECORDS_PER_PAGE) as usize..];
             let len = into.len().min(rest_of_page.len());
             into[..len].copy_from_slice(&rest_of_page[..len]);
             (address, into) = (address + len as u64, &mut into[len..]);
@@ -179,34 +185,50 @@ impl State {
     /// Groups the writes since the last call into one speculative block, and returns its effects and the new
     /// root.
     pub fn end_block(&mut self) -> (Effects, Hash) {
+        assert_eq!(self.unhashed, 0, "blocks are hashed in order");
+        let hashed = self.end_unhashed(false).hash_leaves(&[]).update_tree();
+        self.on_hashed(hashed.size);
+        (hashed.effects, hashed.root)
+    }
+
+    /// Groups the writes since the last call into one speculative block, and leaves it to the caller to bring that to the tree.
+    /// If it `copies` the block's leaves, all hashing is left, and the block may have [late writes](Self::write_late).
+    pub(crate) fn end_unhashed(&mut self, copies: bool) -> EndedBlock {
         let mut layer = std::mem::take(&mut self.open);
         self.cache.end_block();
         parallel::sort_by_key(&mut layer, |replaced| replaced.address);
-
-        let by_page = Vec::from_iter(layer.chunk_by(|a, b| a.slot == b.slot));
-        let pages = Vec::from_iter(by_page.iter().map(|writes| page_of(&writes[0]).0));
-        let frames = self.cache.frames_mut(by_page.iter().map(|writes| writes[0].slot));
-        let parts = parallel::parts(frames.into_iter().zip(by_page.iter().copied()), PART, |(_, writes)| {
-            writes.len()
-        });
-        let (mut effects, mut hashes) =
-            (EffectsWriter::with_room_for(layer.len()), Vec::with_capacity(by_page.len()));
-        for (part_effects, part_hashes) in parallel::map(parts, hash_written_pages) {
-            effects.append(&part_effects);
-            hashes.extend(part_hashes);
-        }
-        self.written_hashes =
-            pages.iter().zip(&hashes).map(|(&page, &hash)| (PageIndex(page), Hash(hash))).collect();
-        self.tree.update(pages, hashes);
-        let effects = effects.finish();
-        self.layers.push_back(layer);
-        self.shrink();
-        (effects, Hash(self.tree.latest(PAGE_DEPTH, 0)))
+        self.open.reserve(layer.len());
+        let layer = Arc::new(layer);
+        self.layers.push_back(layer.clone());
+        self.unhashed += 1;
+        EndedBlock::new(self.merkle.clone(), layer, &self.cache, copies)
     }
 
-    /// Takes the hashes of the pages that the block which has just ended wrote.
-    pub(crate) fn take_page_hashes(&mut self) -> PageHashes {
-        std::mem::take(&mut self.written_hashes)
+    /// Gives their final values to records that a block has written, which has yet to be hashed. No later block may have
+    /// read or written them.
+    pub(crate) fn write_late(&mut self, writes: &[(u64, Record)]) {
+        for (nth, &(address, record)) in writes.iter().enumerate() {
+            writes.get(nth + AHEAD).inspect(|later| self.cache.prefetch_record(later.0));
+            let slot =
+                self.cache.peek(PageIndex::of(address)).expect("an unhashed block's pages stay cached");
+            self.cache.overwrite(slot, address, record);
+        }
+    }
+
+    /// The tree has the oldest block that it lacked, and that block's late writes have been made.
+    pub(crate) fn on_hashed(&mut self, size: TreeSize) {
+        (self.size, self.unhashed) = (size, self.unhashed - 1);
+        self.shrink();
+    }
+
+    /// Whether the cache has outgrown its size. It shrinks once every block has been hashed.
+    pub(crate) fn is_overfull(&self) -> bool {
+        self.cache.is_overfull()
+    }
+
+    /// How many records have been written since the last block ended.
+    pub(crate) fn written(&self) -> usize {
+        self.open.len()
     }
 
     /// Undoes the writes of a block that will not be ended.
@@ -219,19 +241,25 @@ impl State {
 
     /// Undoes the newest speculative block, and any writes since.
     pub fn roll_back(&mut self) {
+        assert_eq!(self.unhashed, 0, "a block is hashed before it is undone");
         self.abandon_block();
         let layer = self.layers.pop_back().expect("a block is speculative");
         self.restore(&layer);
-        let by_page = layer.chunk_by(|a, b| page_of(a) == page_of(b));
-        let cached = by_page
-            .filter_map(|writes| Some((self.cache.follow(page_of(&writes[0]), writes[0].slot)?, writes)));
-        let (slots, writes): (Vec<_>, Vec<_>) = cached.unzip();
-        rehash(&mut self.cache.frames_mut(slots.into_iter()), &writes);
-        self.tree.roll_back();
+        let cache = &self.cache;
+        let slot_of = |writes: &[Replaced]| cache.follow(writes[0].page(), writes[0].slot);
+        let cached = Vec::from_iter(by_page(&layer).filter_map(|writes| Some((slot_of(writes)?, writes))));
+        let leaves = cached.iter().flat_map(|&(slot, writes)| {
+            by_leaf(writes).map(move |writes| cache.leaf(slot, writes[0].address))
+        });
+        let mut merkle = self.merkle.lock();
+        merkle.rehash_pages(&cached, &hash_leaves(leaves));
+        merkle.tree.roll_back();
+        self.size = merkle.size();
     }
 
     /// Makes the oldest speculative block final. Its last entry is at `at`.
     pub fn commit(&mut self, at: Position) {
+        assert!(self.layers.len() > self.unhashed, "a block is hashed before it is committed");
         let layer = self.layers.pop_front().expect("a block is speculative");
         self.write_back.count(layer.len());
         for (nth, &Replaced { address, slot, .. }) in layer.iter().enumerate() {
@@ -241,7 +269,7 @@ impl State {
                 self.write_back.mark(page, self.position);
             }
         }
-        self.tree.commit();
+        self.merkle.commit();
         self.position = at;
     }
 
@@ -254,7 +282,7 @@ impl State {
 
     /// Reads a page as it was before every speculative write.
     pub fn committed_copy(&mut self, page: PageIndex) -> Result<Box<Page>, Damage> {
-        if Hash(self.tree.committed(0, page.0)) == zero_page_hash() {
+        if Hash(self.merkle.lock().tree.committed(0, page.0)) == zero_page_hash() {
             return Ok(Box::new([0; PAGE_BYTES]));
         }
         let slot = self.slot_of(page.0 * RECORDS_PER_PAGE)?;
@@ -263,13 +291,9 @@ impl State {
 
     /// The pages below the accounts that are not all zeros, in ascending order.
     pub(crate) fn pages_below_accounts(&self) -> impl Iterator<Item = PageIndex> {
-        self.tree.occupied(PageIndex(0)).take_while(|&page| page < PageIndex::FIRST_ACCOUNT)
-    }
-
-    /// The addresses below the accounts that the newest speculative block wrote.
-    pub(crate) fn written_below_accounts(&self) -> Vec<u64> {
-        let layer = self.layers.back().expect("a block is speculative");
-        within(layer, 0..FIRST_ACCOUNT).iter().map(|replaced| replaced.address).collect()
+        let first_from = |from| self.merkle.lock().tree.occupied(from).next();
+        std::iter::successors(first_from(PageIndex(0)), move |page| first_from(PageIndex(page.0 + 1)))
+            .take_while(|&page| page < PageIndex::FIRST_ACCOUNT)
     }
 
     /// How many pages the cache has room for.
@@ -279,7 +303,7 @@ impl State {
 
     /// The state root after the last committed block.
     pub fn committed_root(&self) -> Hash {
-        Hash(self.tree.committed(PAGE_DEPTH, 0))
+        Hash(self.merkle.lock().tree.committed(PAGE_DEPTH, 0))
     }
 
     /// Proves the records under the committed root, at the least cost if they ascend.
@@ -289,7 +313,13 @@ impl State {
         let prove = |&address: &u64| {
             let (slot, first) = (self.slot_of(address)?, address - address % RECORDS_PER_PAGE);
             let replaced = self.speculative_in(first..first + RECORDS_PER_PAGE).map(|r| (r.address, r.old));
-            Ok(prover.prove(address, self.cache.frame(slot), replaced, &self.tree))
+            let merkle = self.merkle.lock();
+            Ok(prover.prove(
+                address,
+                (self.cache.page(slot), &merkle.inside[slot.place()]),
+                replaced,
+                &merkle.tree,
+            ))
         };
         addresses.iter().map(prove).collect()
     }
@@ -328,19 +358,42 @@ impl State {
             self.write_back.cleaned(self.cache.clean(page, slot));
             let update = if omits_contents {
                 Update::Effects
-            } else if let Some(changes) = self.committed_changes(page) {
-                Update::Changes(changes)
+            } else if let Some(changes) = self.cache.changes(page) {
+                Update::Changes(changes.clone())
             } else {
-                Update::Whole(Arc::new(self.committed_page(page, slot)))
+                Update::Whole(Arc::new(*self.cache.page(slot)))
             };
-            pages.push((page, update, Hash(self.tree.committed(0, page.0))));
+            pages.push((page, update, Hash::ZERO));
             slots.push((page, slot));
         }
+        self.rewind_flush(&mut pages);
         let redo_from = self.write_back.redo_from(now, self.position);
         (!pages.is_empty() || redo_from.is_some()).then(|| {
             self.flushing = Some(slots);
             Flush { pages, as_of: self.position, redo_from }
         })
+    }
+
+    /// Takes the speculative writes out of copies of ascending pages, and gives each its committed hash. Searching every
+    /// speculative block for each page would cost more than the copy did, so each is searched once for them all.
+    fn rewind_flush(&self, pages: &mut [(PageIndex, Update, Hash)]) {
+        let (Some(&(first, ..)), Some(&(last, ..))) = (pages.first(), pages.last()) else { return };
+        let place_of = |pages: &[(PageIndex, _, _)], page| pages.binary_search_by_key(&page, |it| it.0).ok();
+        for replaced in self.speculative_in(first.0 * RECORDS_PER_PAGE..(last.0 + 1) * RECORDS_PER_PAGE) {
+            match place_of(pages, replaced.page()).map(|place| &mut pages[place].1) {
+                Some(Update::Whole(page)) => {
+                    Arc::make_mut(page).as_chunks_mut().0[(replaced.address % RECORDS_PER_PAGE) as usize] =
+                        replaced.old
+                }
+                Some(Update::Changes(changes)) => changes.set(replaced.address, replaced.old),
+                Some(Update::Effects) | None => {}
+            }
+        }
+        let tree = &self.merkle.lock().tree;
+        pages.iter_mut().for_each(|(page, _, hash)| *hash = Hash(tree.latest(0, page.0)));
+        for &(page, hash) in tree.replaced_pages(first.0..last.0 + 1) {
+            place_of(pages, PageIndex(page)).inspect(|&place| pages[place].2 = Hash(hash));
+        }
     }
 
     /// Reports that the batch in flight can be read back from the source, so its pages may be evicted.
@@ -394,30 +447,35 @@ impl State {
     /// Caches pages that are missing, each after checking it against the tree.
     fn load(&mut self, pages: &[PageIndex]) -> Result<(), Damage> {
         self.shrink();
-        let mut unread = Vec::new();
+        let (mut unread, mut merkle) = (Vec::new(), self.merkle.lock());
         for &page in pages {
             match self.offered.take(page) {
-                Some((frame, hash)) if hash == self.tree.latest(0, page.0) => self.cache.insert(page, frame),
+                Some((frame, hash)) if hash == merkle.tree.latest(0, page.0) => {
+                    self.cache.insert(page, frame, &mut merkle.inside)
+                }
                 _ => unread.push(page),
             }
         }
+        drop(merkle);
         if unread.is_empty() {
             return Ok(());
         }
-        for (page, frame, hash) in self.fetch_of(&unread).read()?.iter() {
-            if hash != self.tree.latest(0, page.0) {
+        let read = self.fetch_of(&unread).read()?;
+        let mut merkle = self.merkle.lock();
+        for (page, frame, hash) in read.iter() {
+            if hash != merkle.tree.latest(0, page.0) {
                 return Err(Damage::in_page(page));
             }
-            self.cache.insert(page, frame);
+            self.cache.insert(page, frame, &mut merkle.inside);
         }
         Ok(())
     }
 
-    /// Evicts surplus pages, except in the middle of a block: the tree does not have that block's writes yet,
-    /// so a page that was evicted now would fail its check when it was read back.
+    /// Evicts surplus pages, unless the tree lacks some writes. A page that was evicted then would fail its check when it was
+    /// read back.
     fn shrink(&mut self) {
-        if self.open.is_empty() {
-            self.cache.shrink();
+        if self.open.is_empty() && self.unhashed == 0 && self.cache.is_overfull() {
+            self.cache.shrink(&mut self.merkle.lock().inside);
         }
     }
 
@@ -436,7 +494,7 @@ impl State {
     }
 
     fn committed_page(&self, page: PageIndex, slot: Slot) -> Page {
-        let mut bytes = self.cache.frame(slot).bytes;
+        let mut bytes = *self.cache.page(slot);
         self.rewind(page.0 * RECORDS_PER_PAGE, &mut bytes);
         bytes
     }
@@ -455,37 +513,4 @@ impl State {
         let open = self.open.iter().filter(move |replaced| range.contains(&replaced.address));
         self.layers.iter().flat_map(move |layer| within(layer, start..end)).chain(open).rev()
     }
-}
-
-/// Rehashes the leaves that were written in some ascending pages. Returns the effects, and each page's new hash.
-fn hash_written_pages(pages: Vec<(&mut Frame, &[Replaced])>) -> (EffectsWriter, Vec<Node>) {
-    let (mut frames, writes): (Vec<_>, Vec<_>) = pages.into_iter().unzip();
-    let hashes = rehash(&mut frames, &writes);
-    let mut effects = EffectsWriter::with_room_for(writes.iter().map(|writes| writes.len()).sum());
-    for (frame, writes) in frames.iter().zip(writes) {
-        writes.iter().for_each(|write| effects.note(write.address, &write.old, frame.record(write.address)));
-    }
-    (effects, hashes)
-}
-
-/// Brings each frame's hashes up to date with its ascending writes, and returns each page's hash.
-fn rehash(frames: &mut [&mut Frame], writes: &[&[Replaced]]) -> Vec<Node> {
-    let mut indexes = Vec::with_capacity(writes.iter().map(|writes| writes.len()).sum());
-    for (nth, writes) in writes.iter().enumerate() {
-        indexes
-            .extend(writes.iter().map(|write| (nth * LEAVES_PER_PAGE + leaf_in_page(write.address)) as u64));
-    }
-    indexes.dedup();
-    let mut changed = Changed { indexes, nodes: Vec::new() };
-    Frame::rehash(frames, &mut changed);
-    changed.nodes
-}
-
-fn page_of(replaced: &Replaced) -> PageIndex {
-    PageIndex::of(replaced.address)
-}
-
-fn within(layer: &[Replaced], range: Range<u64>) -> &[Replaced] {
-    let rest = &layer[layer.partition_point(|replaced| replaced.address < range.start)..];
-    &rest[..rest.iter().take_while(|replaced| replaced.address < range.end).count()]
 }

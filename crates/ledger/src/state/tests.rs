@@ -4,6 +4,7 @@ use std::time::Duration;
 use epochal_protocol::codec;
 use proptest::prelude::*;
 
+use super::effects::EffectsWriter;
 use super::*;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -324,7 +325,7 @@ fn large_blocks() -> Vec<(Effects, Hash)> {
             state.roll_back();
             records = before;
         }
-        assert_eq!(state.tree.pages(), state.tree.occupied(PageIndex(0)).count() as u64);
+        assert_eq!(state.size.pages, state.merkle.lock().tree.occupied(PageIndex(0)).count() as u64);
     }
     results
 }

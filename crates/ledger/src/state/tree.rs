@@ -4,6 +4,7 @@
 //! without waiting for any other. A tile over nothing but zeros takes no memory.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use epochal_protocol::Hash;
 use rustc_hash::FxHashMap;
@@ -109,6 +110,17 @@ impl Tree {
     pub fn committed(&self, level: usize, index: u64) -> Node {
         let replaced = self.undo.iter().find_map(|undo| undo.find(level, index));
         replaced.unwrap_or_else(|| self.latest(level, index))
+    }
+
+    /// The hashes that speculative updates have replaced among some pages, the newest update first.
+    pub fn replaced_pages(&self, Range { start, end }: Range<u64>) -> impl Iterator<Item = &Placed> {
+        self.undo.iter().rev().flat_map(move |undo| {
+            let parts = &undo.levels[0];
+            let first = parts.partition_point(|part| part[0].0 <= start).saturating_sub(1);
+            let from_start =
+                parts[first..].iter().flat_map(move |part| &part[part.partition_point(|it| it.0 < start)..]);
+            from_start.take_while(move |it| it.0 < end)
+        })
     }
 
     /// The committed siblings on the way from a node to the root.
@@ -271,19 +283,24 @@ fn update_tiles(updates: Vec<(&mut Tile, &[u64], &[Node])>, levels: usize, zero:
 
 /// The root of the state that has these ascending pages, and zeros elsewhere.
 pub fn state_root(page_hashes: impl IntoIterator<Item = (PageIndex, Hash)>) -> Hash {
-    Hash(Tree::new(page_hashes).latest(PAGE_DEPTH, 0))
+    RootBuilder::of(page_hashes).root()
 }
 
 /// Computes a [`state_root`] from pages that arrive in several batches.
-pub struct RootBuilder(Tree);
+pub struct RootBuilder(pub(super) Tree);
 
 impl Default for RootBuilder {
     fn default() -> Self {
-        Self(Tree::new([]))
+        Self::of([])
     }
 }
 
 impl RootBuilder {
+    /// Begins with these ascending pages, which is several times as fast as setting them.
+    pub fn of(page_hashes: impl IntoIterator<Item = (PageIndex, Hash)>) -> Self {
+        Self(Tree::new(page_hashes))
+    }
+
     /// Sets the hashes of some pages, which must be in ascending order. A hash replaces any that its page was
     /// given before.
     pub fn set(&mut self, page_hashes: impl Iterator<Item = (PageIndex, Hash)>) {

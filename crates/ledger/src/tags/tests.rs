@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use epochal_protocol::state_tree::Record;
-use epochal_protocol::{
-    ClientId, Epoch, Hash, LedgerHead, NetworkId, Position, Refusal, SecretKey, SigningDomain, Stake,
-};
+use epochal_protocol::{ClientId, NetworkId, Position, Refusal, SecretKey, SigningDomain, Stake};
 
 use epochal_protocol::Operation;
 
@@ -127,18 +125,10 @@ fn beyond_the_quota_only_a_request_that_needs_no_new_slot_gets_an_entry() {
             let signature = key().sign(NetworkId::ZERO, SigningDomain::Request, &body);
             Request::assemble(key().public(), &body, signature).unwrap()
         }));
-        let (epoch, time, zero) = (Epoch(1), context.time, Hash::ZERO);
-        let block = ExecutionContext::new(context.state, context.registry.clone(), time);
-        let mut run = Run::new(block, epoch, Default::default());
-        run.execute(&requests).unwrap();
-        let done = run.finish(LedgerHead {
-            epoch,
-            position: Position(0),
-            time,
-            log_root: zero,
-            state_root: zero,
-            effects_hash: zero,
-        });
+        let done = Run::alone(
+            ExecutionContext::new(context.state, context.registry.clone(), context.time),
+            &requests,
+        );
         let outcomes = Vec::from_iter(done.entries.iter().map(|entry| entry.request().unwrap().1.clone()));
         let (repeated, asked) = (Outcome::Repeated { first: Sequence(0) }, Outcome::Refused(Refusal::Late));
         assert_eq!(outcomes, [Outcome::Done, repeated, asked, Outcome::Done]);

@@ -112,6 +112,39 @@ pub fn require_approval(account: u64, approver: u32, above: u64) -> Operation {
     }
 }
 
+pub fn berlin() -> TimeZone {
+    let last_sunday = |month, hours: i32| ClockChange { month, week: 5, weekday: 0, seconds: 3600 * hours };
+    let summer = SummerTime { offset: 7200, begins: last_sunday(3, 2), ends: last_sunday(10, 3) };
+    TimeZone { name: "Europe/Berlin".into(), offset: 3600, summer: Some(summer) }
+}
+
+pub fn set_cutoff(from: &str, hour: u32, zone: TimeZone) -> Motion {
+    Motion::SetCutoff(CutoffChange {
+        from: from.parse().unwrap(),
+        cutoff: Cutoff { seconds: 3600 * hour, zone },
+    })
+}
+
+pub fn add_participant(sponsor: u32, bic: &str) -> Motion {
+    Motion::AddParticipant { sponsor: MemberId(sponsor), bic: bic.into(), name: "Small Bank".into() }
+}
+
+pub fn list_for(bic: &str, accounts: &[u64]) -> Operation {
+    Operation::SetParticipantAccounts {
+        bic: bic.into(),
+        accounts: accounts.iter().copied().map(AccountId).collect(),
+    }
+}
+
+pub fn sign_off(participant: Option<&str>, signed_off: bool) -> Operation {
+    Operation::SetSignedOff { participant: participant.map(Into::into), signed_off }
+}
+
+pub fn admission_without_node(id: u32) -> Motion {
+    let OfferedKey { key: operator_key, proof: operator_proof } = key(operator(id)).offer(KeyUse::Signing);
+    Motion::AdmitWithoutNode { name: format!("bank {id}"), operator_key, operator_proof }
+}
+
 pub fn set_stake(stake: u64, account: u64) -> Operation {
     Operation::SetStake { stake: Stake(stake), account: AccountId(account) }
 }

@@ -152,16 +152,47 @@ fn random_later_request(net: &mut Net, rng: &mut SeededRng) -> Option<Request> {
     })
 }
 
+/// The same for the scheme.
+fn random_scheme_request(net: &mut Net, rng: &mut SeededRng) -> Option<Request> {
+    let mut below = |end: u64| rng.random_range(0..end);
+    let (by, bic, is_on) =
+        (governor(below(3) as u32), ["SMALDEFFXXX", "OTHRDEFFXXX"][below(2) as usize], below(2) == 0);
+    let (sender, operation) = match below(16) {
+        0..2 => (
+            by,
+            Approve(set_cutoff("1970-01-01", 0, TimeZone { offset: 50_000 + below(2) as i32, ..berlin() })),
+        ),
+        2..4 => (by, Approve(Motion::SetTimeLimit { seconds: is_on.then_some(100) })),
+        4..6 => (
+            by,
+            Approve(Motion::SetLargestAmount {
+                currency: currency("EUR"),
+                amount: Some(400),
+                holds_only: is_on,
+            }),
+        ),
+        6..10 => (by, Approve(add_participant(1, bic))),
+        10 => (by, Approve(Motion::DropParticipant { bic: bic.into() })),
+        11..13 => (operator(1), list_for(bic, &[1 + 5 * below(3)])),
+        13 => (client(1), sign_off(Some(bic), is_on)),
+        14 => (operator(4), sign_off(None, is_on)),
+        _ => (operator(2), allow(2, 2, 500, 2_000)),
+    };
+    let floor = net.ledger.sequences(sender).unwrap()?.floor;
+    Some(signed(&key(sender), sender, floor.0, &operation))
+}
+
 /// Every other seed has the newest protocol version, and the rest have the first.
-fn genesis_of(seed: u64) -> Genesis {
+pub fn genesis_of(seed: u64) -> Genesis {
     Genesis { version: if seed.is_multiple_of(2) { VERSION } else { 1 }, ..genesis(&STAKES) }
 }
 
-fn random_block(net: &mut Net, rng: &mut SeededRng) -> Vec<Request> {
+pub fn random_block(net: &mut Net, rng: &mut SeededRng) -> Vec<Request> {
     net.wait([0, 0, 0, 10, 200][rng.random_range(0..5)]);
     let mut block = Vec::from_iter((0..rng.random_range(0..12)).map(|_| random_request(net, rng)));
     if net.ledger.committed().allowed_version() > 1 {
         block.extend((0..2).filter_map(|_| random_later_request(net, rng)));
+        block.extend(random_scheme_request(net, rng));
     }
     block
 }
@@ -253,7 +284,7 @@ impl Statements {
 }
 
 /// A ledger that has only the pages and the tip, as a newcomer would.
-fn copy_of(pages: &BTreeMap<PageIndex, Page>, tip: Tip) -> Ledger {
+pub fn copy_of(pages: &BTreeMap<PageIndex, Page>, tip: Tip) -> Ledger {
     let copy = MemoryPages::new();
     pages.iter().for_each(|(index, page)| copy.insert(*index, page));
     let hashes = copy.hashes();
@@ -366,8 +397,8 @@ proptest! {
         for _ in 0..100 {
             let (epoch, requests) = (net.epoch, random_block(&mut net, rng));
             net.block(&requests);
-            followed.execute(epoch, net.now, &requests).unwrap();
-            directory.push(followed.directory_update().unwrap());
+            followed.begin(epoch, net.now, &requests, rng.random_range(0..20)).unwrap();
+            directory.push(followed.finish().1);
             for request in &random_block(&mut net, rng) {
                 loop {
                     let verdicts = (directory.why_skipped(request), directory.why_skipped_speculatively(request));

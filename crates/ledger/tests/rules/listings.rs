@@ -187,7 +187,8 @@ fn genesis_lists_the_overseer_and_the_founders_by_the_same_rules() {
         credentials: vec![own],
         ..Default::default()
     };
-    let directory = GenesisDirectory { overseer: Some(overseer()), members: vec![listing] };
+    let directory =
+        GenesisDirectory { overseer: Some(overseer()), members: vec![listing], ..Default::default() };
     let sound = Genesis { version: VERSION, directory, ..genesis(&[10; 4]) };
     let mut net = Net::founded(&sound);
     assert_eq!(net.checkpoint().unwrap().next_version, VERSION);

@@ -98,7 +98,7 @@ fn remove(net: &mut Net) {
 }
 
 fn listed_as_removed(net: &mut Net) -> Vec<u32> {
-    page(net, 0).0.removed.iter().map(|member| member.0).collect()
+    page(net, 0).0.annex.removed.iter().map(|member| member.0).collect()
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn a_removed_bank_can_gather_and_pay_out_its_money_and_a_ceiling_lets_it_be_paid
     assert_eq!(listed_as_removed(&mut net), [3]);
     let (mut forged, root) = page(&mut net, 0);
     assert_eq!(codec::decode(&codec::encode(&forged)).as_ref(), Ok(&forged));
-    forged.removed.clear();
+    forged.annex.removed.clear();
     assert_eq!(forged.verify(MemberId(0), &root), Err(Invalid::Proof));
 
     net.does(client(3), pay(7, 3, BALANCE));

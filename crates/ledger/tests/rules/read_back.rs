@@ -28,7 +28,7 @@ fn read(net: &mut Net, addresses: Range<u64>) -> Vec<Record> {
 /// Member 0's allowances, each as its client and its cap for one payment.
 fn allowances(net: &mut Net) -> Vec<(u32, u64)> {
     let header: HeaderPrefix = notes::gather(&read(net, 0..DIRECTORY_RECORD)).unwrap();
-    assert_eq!(header.cutoff, net.ledger.rules().next_cutoff(net.now));
+    assert_eq!(header.cutoff, header.business_days(Vec::new()).day_of(net.now).period.end);
     let profile: ProfilePrefix = notes::gather(&read(net, header.profile_of(MemberId(0)).unwrap())).unwrap();
     let addresses = profile.segments(notes::LIMITS_TABLE).into_iter().flatten().step_by(128);
     let table = Vec::from_iter(addresses.flat_map(|from| read(net, from..from + 128)));

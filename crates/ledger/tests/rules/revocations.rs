@@ -1,6 +1,6 @@
 //! The ledger keeps each member's latest revocations of credentials.
 
-use epochal_ledger::limits::KEPT_REVOCATIONS;
+use epochal_protocol::limits::KEPT_REVOCATIONS;
 use epochal_protocol::*;
 
 use crate::fixture::*;

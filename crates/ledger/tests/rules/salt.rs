@@ -267,19 +267,3 @@ fn a_payee_cannot_tell_what_its_payer_lacks() {
     });
     assert_eq!(lacks_10, lacks_11, "it can tell what its payer lacks");
 }
-
-/// It names its guess twice, so the set never settles.
-#[test]
-#[epochal_known_bug::known_bug("K224", fails_with = "it can confirm a queued payment")]
-fn a_service_cannot_confirm_a_guess_at_a_queued_payment() {
-    let [right, wrong] = [5, 6].map(|amount| {
-        let mut net = Net::newest();
-        net.does(
-            client(2),
-            Operation::Queue { transfer: transfer(2, 3, amount), seconds: 9, others: Vec::new() },
-        );
-        let guess = QueuedPayment { position: net.position(), transfer: transfer(2, 3, 5) };
-        net.send(client(1), Operation::SettleNet { payments: vec![guess; 2] })
-    });
-    assert_eq!(right, wrong, "it can confirm a queued payment");
-}

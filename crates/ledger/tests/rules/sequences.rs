@@ -26,8 +26,8 @@ fn a_resend_is_used_in_the_same_block_in_a_later_epoch_and_after_its_key_is_gone
 fn a_sequence_is_used_speculatively_from_its_execution_until_that_is_undone() {
     let (Net { mut ledger, now, .. }, request) = (Net::new(&[10; 4]), void(client(0), 0));
     let mut directory = ledger.directory().unwrap();
-    ledger.execute(Epoch(1), now.next(), std::slice::from_ref(&request)).unwrap();
-    directory.push(ledger.directory_update().unwrap());
+    ledger.begin(Epoch(1), now.next(), std::slice::from_ref(&request), usize::MAX).unwrap();
+    directory.push(ledger.finish().1);
     assert_eq!(directory.is_used(request.id()), Some(false));
     assert_eq!(directory.why_skipped_speculatively(&request), Some(Skip::Used));
     directory.roll_back();

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::mpsc::sync_channel;
 use std::thread::Builder;
+use std::time::Instant;
 
 use epochal_ledger::{Posting, regrow_feeds};
 use epochal_protocol::{AccountId, ClientId, Position};
@@ -15,6 +16,7 @@ use super::building::{Movements, finish_with_feeds, run_of_accounts};
 use super::error::{IndexError, Result};
 use super::index::Index;
 use super::lists::lists_before;
+use super::merging::yield_to_ordering;
 use super::old_store::OldStore;
 use super::run::{Extent, RunWriter, Series};
 use crate::limits;
@@ -32,6 +34,31 @@ const IMPORTED_ENTRIES: u64 = 1 << 20;
 
 /// A run that lacks only its feeds, and their postings, ascending.
 struct Draft(RunWriter, Vec<Posting>);
+
+/// Spaces out the tries at one position. Its entries may be in cold storage for hours, and each try asks the archive.
+pub struct Stuck {
+    position: u64,
+    since: Instant,
+    next_try: Instant,
+}
+
+impl Stuck {
+    pub fn at(position: u64, now: Instant) -> Self {
+        Self { position, since: now, next_try: now }
+    }
+
+    /// Whether to try now. The pause is an eighth of the time for which tries at this position have failed.
+    pub fn may_try(&mut self, position: u64, now: Instant) -> bool {
+        if position != self.position {
+            *self = Self::at(position, now);
+        }
+        let is_due = self.next_try <= now;
+        if is_due {
+            self.next_try = now + limits::LONGEST_HOLE_PAUSE.min((now - self.since) / 8);
+        }
+        is_due
+    }
+}
 
 fn extent_in_log(store: &Store, range: Range<u64>) -> Result<Extent> {
     let roots = [store.log_root(Position(range.start - 1))?, store.log_root(Position(range.end - 1))?];
@@ -130,6 +157,7 @@ impl Index {
 
     /// Keeps the lists of accounts up with the accounts that there are.
     pub(super) fn list_accounts(&self, store: &Store) -> Result<()> {
+        yield_to_ordering();
         loop {
             self.wait_for_room()?;
             let hole = self.state.lock().shelf(Series::Accounts).holes(u64::MAX).swap_remove(0);
@@ -156,6 +184,10 @@ impl Index {
                 &accounts,
                 before,
             )?);
+            // Listing a large state costs as much as syncing it, and no list can be proved until the node has caught up.
+            while accounts.len() as u64 == RUN_ACCOUNTS && store.is_catching_up() {
+                self.rest(limits::INDEX_TICK)?;
+            }
         }
     }
 

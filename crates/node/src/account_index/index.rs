@@ -8,11 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use epochal_protocol::{AccountId, ClientId, Position};
+use epochal_protocol::{AccountId, Balance, ClientId, Position, SlotProof};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
 use super::error::IndexError;
+use super::held_proofs::HeldProofs;
 use super::intake::Intake;
 use super::readers::Readers;
 use super::run::{Run, Series};
@@ -44,6 +45,8 @@ pub struct Index {
     /// The clients whose feeds some call waits for.
     pub(super) awaited: Mutex<BTreeMap<ClientId, watch::Sender<()>>>,
     pub(super) readers: Readers,
+    pub(super) held_balances: Mutex<HeldProofs<AccountId, Balance>>,
+    pub(super) held_feeds: Mutex<HeldProofs<ClientId, SlotProof>>,
 }
 
 /// What changes as the index works.
@@ -121,6 +124,8 @@ impl Index {
             is_closing: AtomicBool::new(false),
             awaited: Mutex::default(),
             readers: Readers::default(),
+            held_balances: Mutex::default(),
+            held_feeds: Mutex::default(),
         }))
     }
 

@@ -16,13 +16,14 @@
 //! | `intake`, `building` | committed blocks, until they are runs |
 //! | `filling`, `old_store` | filling holes, from the log or from the index of an earlier release |
 //! | `merging`, `scrub`, `session` | the threads, and what follows a failure |
-//! | `lines`, `lists`, `paging`, `readers` | queries |
+//! | `lines`, `lists`, `paging`, `readers`, `held_proofs` | queries |
 
 mod archiving;
 mod building;
 mod error;
 mod filling;
 mod folder;
+mod held_proofs;
 mod index;
 mod intake;
 mod lines;

@@ -1,7 +1,7 @@
 //! Answers a query with a page of a statement, of a feed or of a client's accounts.
 //!
 //! Each begins with a proved read of the ledger, so it is refused whenever a balance would be, and is as fresh. The runs then give
-//! what was so at that read's position.
+//! what was so at that read's position. If they stay behind it, [an earlier call's read](super::held_proofs) may take its place.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,14 +9,16 @@ use std::time::Duration;
 
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, supply_account};
 use epochal_protocol::{
-    Account, AccountId, ClientId, CommitProof, Item, LedgerHead, Line, List, ListId, ListProof, Notice,
-    Position, Posting, Receipt, Reference, ScatteredEntries, Slot, SlotProof, Time, lines_of,
+    Account, AccountId, Balance, ClientId, CommitProof, Item, LedgerHead, Line, List, ListId, ListProof,
+    Notice, Position, Posting, Receipt, Reference, ScatteredEntries, Slot, SlotProof, Time, lines_of,
 };
 use epochal_replica::{Call, CallError, Response};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::error::IndexError;
+use super::held_proofs::HeldProofs;
 use super::index::Index;
 use super::lines::{self, Found};
 use super::lists::{ListPage, ListReader, Unmade, series_of};
@@ -181,16 +183,44 @@ impl Drop for Awaiting<'_> {
 
 impl Index {
     /// A page of a statement.
-    pub async fn page(self: &Arc<Self>, caller: &Caller, mut query: Query) -> Result<Page, CallError> {
-        let (due, Query { account, reference, min_position, .. }) =
-            (Instant::now() + limits::PAGE_TIMEOUT, query);
-        // A currency's supply has no statement.
-        let read = if account.0 < FIRST_ACCOUNT { account } else { supply_account(0) };
+    pub async fn page(self: &Arc<Self>, caller: &Caller, query: Query) -> Result<Page, CallError> {
+        let (due, Query { account, min_position, .. }) = (Instant::now() + limits::PAGE_TIMEOUT, query);
         let Response::Balance(balance, _) =
-            caller.ask(Call::Balance { account: read, min_position }).await.answer?
+            caller.ask(Call::Balance { account: read_for(account), min_position }).await.answer?
         else {
             unreachable!("an answer is of its call's kind")
         };
+        match self.page_under(caller, query, balance.clone(), due).await {
+            Err(CallError::NotYet) => {
+                let head = balance.commit_proof.ledger_head().copied();
+                let earlier = self.exchange(&self.held_balances, account, (head, balance), min_position)?;
+                self.page_under(caller, query, earlier, due).await
+            }
+            answer => answer,
+        }
+    }
+
+    /// Gives up a proof that the index has not reached, for one that it has and that is no older than `least`.
+    fn exchange<K: Ord, P: Clone>(
+        &self,
+        held: &Mutex<HeldProofs<K, P>>,
+        key: K,
+        (head, proof): (Option<LedgerHead>, P),
+        least: Position,
+    ) -> Result<P, CallError> {
+        let lag = head.zip(self.position()).filter(|(head, through)| *through < head.position);
+        let (head, through) = lag.ok_or(CallError::NotYet)?;
+        held.lock().exchange(key, (head, proof), [least, through], Instant::now()).ok_or(CallError::NotYet)
+    }
+
+    async fn page_under(
+        self: &Arc<Self>,
+        caller: &Caller,
+        mut query: Query,
+        balance: Balance,
+        due: Instant,
+    ) -> Result<Page, CallError> {
+        let (Query { account, reference, .. }, read) = (query, read_for(query.account));
         let head = *balance.commit_proof.ledger_head().ok_or(CallError::NotYet)?;
         let (view, through) = (self.view(Series::Log, head.position).await?, head.position);
         let record = balance.proof.account(read, &head.state_root).ok().flatten().filter(|_| read == account);
@@ -302,8 +332,27 @@ impl Index {
     }
 
     async fn feed_now(self: &Arc<Self>, caller: &Caller, query: FeedQuery) -> Result<FeedPage, CallError> {
-        let (due, FeedQuery { client, from, limit, .. }) = (Instant::now() + limits::PAGE_TIMEOUT, query);
-        let listing = self.listing(caller, ListId::Feed(client), from.0, query.min_position).await?;
+        let (due, FeedQuery { client, min_position, .. }) = (Instant::now() + limits::PAGE_TIMEOUT, query);
+        let slot = prove_list(caller, ListId::Feed(client), min_position).await?;
+        match self.feed_under(caller, query, slot.clone(), due).await {
+            Err(CallError::NotYet) => {
+                let head = slot.commit_proof.ledger_head().copied();
+                let earlier = self.exchange(&self.held_feeds, client, (head, slot), min_position)?;
+                self.feed_under(caller, query, earlier, due).await
+            }
+            answer => answer,
+        }
+    }
+
+    async fn feed_under(
+        self: &Arc<Self>,
+        caller: &Caller,
+        query: FeedQuery,
+        slot: SlotProof,
+        due: Instant,
+    ) -> Result<FeedPage, CallError> {
+        let FeedQuery { client, from, limit, .. } = query;
+        let listing = self.listing(ListId::Feed(client), from.0, slot).await?;
         let turn = self.readers.turn(caller.credential(), limit, due).await?;
         let unmade = match self.feed_page(caller, &turn, &listing, query).await? {
             Ok(page) => return Ok(page),
@@ -382,7 +431,8 @@ impl Index {
         min_position: Position,
     ) -> Result<(Vec<AccountId>, ListProof), CallError> {
         let began = Instant::now();
-        let mut listing = self.listing(caller, ListId::Accounts(client), from.0, min_position).await?;
+        let id = ListId::Accounts(client);
+        let mut listing = self.listing(id, from.0, prove_list(caller, id, min_position).await?).await?;
         let turn = self.readers.turn(caller.credential(), limit, began + limits::PAGE_TIMEOUT).await?;
         loop {
             let reading = listing.clone();
@@ -412,19 +462,7 @@ impl Index {
         }
     }
 
-    /// Has the node's own ledger prove a list.
-    async fn listing(
-        &self,
-        caller: &Caller,
-        id: ListId,
-        from: u64,
-        min_position: Position,
-    ) -> Result<Arc<Listing>, CallError> {
-        let Response::Slot(slot) =
-            caller.ask(Call::Slot { slot: Slot::List(id), min_position }).await.answer?
-        else {
-            unreachable!("an answer is of its call's kind")
-        };
+    async fn listing(&self, id: ListId, from: u64, slot: SlotProof) -> Result<Arc<Listing>, CallError> {
         let head = *slot.commit_proof.ledger_head().ok_or(CallError::NotYet)?;
         let list = slot.list(id, &head.state_root).or(Err(CallError::NotYet))?;
         Ok(Arc::new(Listing {
@@ -481,6 +519,19 @@ impl Index {
         }
         self.close(error);
         CallError::NotYet
+    }
+}
+
+/// The account whose balance a statement begins with. A currency's supply has no statement.
+fn read_for(account: AccountId) -> AccountId {
+    if account.0 < FIRST_ACCOUNT { account } else { supply_account(0) }
+}
+
+/// Has the node's own ledger prove a list.
+async fn prove_list(caller: &Caller, id: ListId, min_position: Position) -> Result<SlotProof, CallError> {
+    match caller.ask(Call::Slot { slot: Slot::List(id), min_position }).await.answer? {
+        Response::Slot(slot) => Ok(slot),
+        _ => unreachable!("an answer is of its call's kind"),
     }
 }
 

@@ -13,7 +13,7 @@ use epochal_storage::{Origin, Store, StoreError};
 
 use super::archiving::RunArchive;
 use super::error::{IndexError, Result};
-use super::filling::STRETCH_ENTRIES;
+use super::filling::{STRETCH_ENTRIES, Stuck};
 use super::folder::{self, RunFolder};
 use super::index::Index;
 use super::merging::yield_to_ordering;
@@ -194,7 +194,7 @@ impl Index {
     ) -> Result<()> {
         yield_to_ordering();
         let (mut written, mut passed, mut has_leftovers) = ((Instant::now(), 0), Vec::new(), true);
-        let mut stretch = STRETCH_ENTRIES;
+        let (mut stretch, mut stuck) = (STRETCH_ENTRIES, Stuck::at(0, Instant::now()));
         while !self.is_closing() {
             // Blocks are offered just after they are written. What was written a tick ago and never offered came by a state sync.
             if written.0.elapsed() >= limits::INDEX_TICK {
@@ -229,7 +229,7 @@ impl Index {
             } else if let Some(next) =
                 next.map(|next| next.start..next.end.min(doubt)).filter(|next| !next.is_empty())
             {
-                self.fill_from_log(store, next, &mut stretch)?
+                stuck.may_try(next.start, Instant::now()) && self.fill_from_log(store, next, &mut stretch)?
             } else {
                 false
             };

@@ -15,6 +15,7 @@ use tempfile::TempDir;
 use super::archiving::RunArchive;
 use super::building::{Movements, finish_with_feeds};
 use super::error::{IndexError, Result};
+use super::filling::Stuck;
 use super::folder::RunFolder;
 use super::lines::{self, Found};
 use super::lists::{ListReader, Unmade, lists_before};
@@ -352,4 +353,14 @@ fn a_run_is_archived_over_a_narrow_link() {
     let file = epochal_storage::Disk::create(&FaultyDisk::new(0), "run").unwrap();
     file.write_at(0, &vec![7; 3 << 20]).unwrap();
     RunArchive::new(Arc::new(Narrow(FaultyDisk::new(0)))).upload("run", &*file, &|| false).unwrap();
+}
+
+#[test]
+fn a_hole_that_cannot_be_filled_is_tried_ever_more_seldom_and_the_next_at_once() {
+    let began = Instant::now();
+    let (mut stuck, hour) = (Stuck::at(0, began), Duration::from_secs(3600));
+    let ticks = (0..).map(|tick| crate::limits::INDEX_TICK * tick).take_while(|&time| time < hour);
+    let tries = ticks.filter(|&time| stuck.may_try(5, began + time)).count();
+    assert!((60..120).contains(&tries), "{tries} tries in an hour");
+    assert!(stuck.may_try(6, began + hour));
 }

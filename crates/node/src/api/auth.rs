@@ -7,7 +7,6 @@
 //! cannot outlive it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::time::{Instant, SystemTime};
@@ -15,11 +14,10 @@ use std::time::{Instant, SystemTime};
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use epochal_protocol::{AccessKey, AccessToken, Audience, Hash, MemberId};
+use epochal_serving::certificate::{Certificate, Flaw};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
-use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::NoClientAuth;
 use tokio::sync::SetOnce;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio_rustls::TlsAcceptor;
@@ -36,7 +34,7 @@ use crate::home::key_file::read_secret;
 use crate::runtime::credit::Groups;
 use crate::runtime::descriptors::Descriptors;
 use crate::runtime::dispatcher::Caller;
-use crate::{ApiTls, Config, Credential, Error, Grant, Home, Result, limits};
+use crate::{Config, Credential, Error, Grant, Home, Result, limits};
 
 /// What the credentials of one share are sure of between them. Each of a member's 256 then has room for two of the largest requests.
 /// With 2 MiB for each, a few members could exhaust the node's memory.
@@ -74,9 +72,7 @@ pub struct Auth {
 #[derive(Default)]
 struct Current {
     /// Absent only on a localnet.
-    tls: Option<TlsAcceptor>,
-    /// When its certificate chain is valid, in seconds since 1970.
-    validity: Option<RangeInclusive<i64>>,
+    certificate: Option<Certificate>,
     /// By the digest of the credential.
     credentials: BTreeMap<Hash, Listing>,
     /// The same for those that the ledger lists, and the budgets that they share.
@@ -245,21 +241,15 @@ impl Auth {
     /// One that is not valid now never replaces one that is. It is taken if there is none better, so that the node still votes.
     pub fn load_certificate(&self, home: &Home, config: &Config) -> Result<()> {
         if let Some(files) = &config.api_tls {
-            let (tls, validity) = acceptor(home, files)?;
-            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
-            let mut current = self.current.write();
-            if let Some(validity) = validity.as_ref().filter(|validity| !validity.contains(&now)) {
-                let flaw = if now > *validity.end() { "has expired" } else { "is not valid yet" };
-                let error = Error::bad_file(
-                    &home.path().join(&files.certificate),
-                    format!("a certificate in it {flaw}"),
-                );
-                if current.validity.as_ref().is_some_and(|served| served.contains(&now)) {
-                    return Err(error);
-                }
-                tracing::error!(%error, "clients will refuse the API's certificate");
-            }
-            (current.tls, current.validity) = (Some(tls), validity);
+            let (chain_file, key_file) = (home.path().join(&files.certificate), home.path().join(&files.key));
+            let chain = std::fs::read(&chain_file).map_err(Error::file("read", &chain_file))?;
+            let (versions, clients) = ([&rustls::version::TLS13], Arc::new(NoClientAuth));
+            let certificate = Certificate::new(&chain, &read_secret(&key_file)?, &versions, clients)
+                .map_err(|flaw| {
+                    Error::bad_file(if matches!(flaw, Flaw::Key) { &key_file } else { &chain_file }, flaw)
+                })?;
+            certificate
+                .replace(&mut self.current.write().certificate, |flaw| Error::bad_file(&chain_file, flaw))?;
         }
         Ok(())
     }
@@ -476,12 +466,12 @@ impl Auth {
 
     /// What accepts TLS connections, unless this is a localnet without it.
     pub fn tls(&self) -> Option<TlsAcceptor> {
-        self.current.read().tls.clone()
+        self.current.read().certificate.as_ref().map(Certificate::acceptor)
     }
 
     /// When the certificate chain that is being served expires, in seconds since 1970.
     pub fn certificate_expiry(&self) -> Option<i64> {
-        self.current.read().validity.as_ref().map(|validity| *validity.end())
+        self.current.read().certificate.as_ref()?.expiry()
     }
 
     /// The earliest expiry among the valid credentials that this node's bank has listed.
@@ -543,31 +533,6 @@ impl Auth {
 fn bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token)
-}
-
-/// When all the certificates of the chain are valid.
-fn validity_of(chain: &[CertificateDer]) -> Option<RangeInclusive<i64>> {
-    let parsed = chain.iter().filter_map(|certificate| x509_parser::parse_x509_certificate(certificate).ok());
-    let each =
-        parsed.map(|(_, it)| (it.validity().not_before.timestamp(), it.validity().not_after.timestamp()));
-    each.reduce(|a, b| (a.0.max(b.0), a.1.min(b.1))).map(|(first, last)| first..=last)
-}
-
-fn acceptor(home: &Home, files: &ApiTls) -> Result<(TlsAcceptor, Option<RangeInclusive<i64>>)> {
-    let (chain_file, key_file) = (home.path().join(&files.certificate), home.path().join(&files.key));
-    let chain = std::fs::read(&chain_file).map_err(Error::file("read", &chain_file))?;
-    let chain = CertificateDer::pem_slice_iter(&chain).collect::<Result<Vec<_>, _>>();
-    let chain = chain.map_err(|flaw| Error::bad_file(&chain_file, flaw))?;
-    let validity = validity_of(&chain);
-    let key = PrivateKeyDer::from_pem_slice(&read_secret(&key_file)?)
-        .map_err(|_| Error::bad_file(&key_file, "expected a private key in PEM"))?;
-    let mut config =
-        ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-            .map_err(|flaw| Error::bad_file(&chain_file, format!("it does not go with its key: {flaw}")))?;
-    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok((Arc::new(config).into(), validity))
 }
 
 /// Other banks list so many credentials at a node with 1,024 descriptors, and each credential in turn takes all that it can.

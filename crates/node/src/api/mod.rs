@@ -10,7 +10,6 @@ mod buffers;
 pub mod codes;
 mod first_receipt;
 mod grpc;
-mod guests;
 mod index_methods;
 mod json;
 mod json_mapping;
@@ -33,6 +32,7 @@ use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderValue, Request};
 use axum::response::Response;
+use epochal_serving::guests::{Guests, Stay, Visitor};
 use futures_util::future::{Either, Ready, ready};
 use futures_util::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
@@ -47,7 +47,6 @@ pub use self::auth::Auth;
 use self::auth::{Budgets, ConnectionGuard};
 use self::budget::Charge;
 pub use self::codes::outcome_name;
-use self::guests::{Guests, Stay, Visitor};
 pub use self::members::bank_credential_name;
 use self::metering::{Kind, Meter, Refusals};
 pub use self::responses::account_in;
@@ -64,7 +63,7 @@ struct Api {
     auth: Arc<Auth>,
     dispatcher: Arc<Dispatcher>,
     routes: Router,
-    guests: Guests,
+    guests: Guests<ConnectionGuard>,
     /// No budget takes the sessions beyond this, since members decide how many budgets there are.
     most_sessions: usize,
 }
@@ -74,7 +73,7 @@ struct Session {
     caller: Caller,
     meter: Meter,
     budgets: Arc<Budgets>,
-    _place: Either<ConnectionGuard, Stay>,
+    _place: Either<ConnectionGuard, Stay<ConnectionGuard>>,
 }
 
 /// A connection, as its calls see it.

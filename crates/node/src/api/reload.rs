@@ -1,21 +1,13 @@
 //! Applies changes to the API's credentials and certificate while the node runs.
-//!
-//! The files are looked at every second, so that whatever renews a certificate need not know how to signal the node.
-//! A change is applied once it has stood for one more look, in case a file was half written. SIGHUP applies it at once.
-//! So does SIGURG, which the unit sends, since it does nothing to a process that has yet to set its handlers.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use sha2::{Digest, Sha256};
-use tokio::signal::unix::Signal;
+use epochal_serving::reload::{Prompts, Watch};
 
 use super::Auth;
-use crate::{Config, Home, limits};
-
-/// A digest of each watched file, or `None` for one that cannot be read.
-type Contents = Vec<Option<[u8; 32]>>;
+use crate::{Config, Home};
 
 /// Follows `config.toml` and the files that it names.
 pub struct Reloader {
@@ -23,12 +15,7 @@ pub struct Reloader {
     auth: Arc<Auth>,
     /// The config that the node started with.
     first: Config,
-    watched: Vec<PathBuf>,
-    /// The files as they were when they were last loaded. They are loaded once after a start, since they may have
-    /// changed while the node recovered.
-    loaded: Contents,
-    /// The files at the last look.
-    seen: Contents,
+    watch: Watch,
     /// The config whose certificate was refused. It is tried again at each look, since it may only not be valid yet.
     refused: Option<Config>,
 }
@@ -36,18 +23,14 @@ pub struct Reloader {
 impl Reloader {
     /// A reloader for a node that started with this config.
     pub fn new(home: &Home, config: &Config, auth: Arc<Auth>) -> Self {
-        let (watched, first) = (files_of(home, config), config.clone());
-        Self { home: home.clone(), auth, first, watched, loaded: Vec::new(), seen: Vec::new(), refused: None }
+        let (watch, first) = (Watch::new(files_of(home, config)), config.clone());
+        Self { home: home.clone(), auth, first, watch, refused: None }
     }
 
     /// Runs for as long as the node does.
-    pub async fn run(mut self, [mut hangups, mut urgings]: [Signal; 2]) {
+    pub async fn run(mut self, mut prompts: Prompts) {
         loop {
-            let is_forced = tokio::select! {
-                _ = hangups.recv() => true,
-                _ = urgings.recv() => true,
-                () = tokio::time::sleep(limits::RELOAD_PERIOD) => false,
-            };
+            let is_forced = prompts.next().await;
             let look = move || {
                 self.look(is_forced);
                 self
@@ -59,17 +42,10 @@ impl Reloader {
 
     fn look(&mut self, is_forced: bool) {
         self.auth.expire(SystemTime::now());
-        let digest = |path| {
-            std::fs::read(path).ok().map(zeroize::Zeroizing::new).map(|it| Sha256::digest(&it[..]).into())
-        };
-        let contents: Contents = self.watched.iter().map(digest).collect();
-        let has_settled = contents == self.seen;
-        self.seen = contents;
-        if is_forced || (has_settled && self.seen != self.loaded) {
-            self.loaded = self.seen.clone();
+        if self.watch.is_due(is_forced) {
             self.load();
         } else if let Some(config) = &self.refused
-            && self.seen == self.loaded
+            && self.watch.is_as_loaded()
             && self.auth.load_certificate(&self.home, config).is_ok()
         {
             tracing::info!("loaded the certificate");
@@ -85,10 +61,10 @@ impl Reloader {
                 return tracing::error!(%error, "cannot reload; keeping the old credentials and certificate");
             }
         };
-        self.watched = files_of(&self.home, &config);
+        self.watch.files = files_of(&self.home, &config);
         self.auth.set_credentials(&config.credentials);
         // This only lets `epochal credential` confirm its edit, so a failure to write it does not matter.
-        if let Some(Some(digest)) = self.loaded.first() {
+        if let Some(digest) = self.watch.first_digest() {
             _ = std::fs::write(self.home.applied_file(), digest);
         }
         let loaded = self.auth.load_certificate(&self.home, &config);

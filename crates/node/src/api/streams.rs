@@ -37,8 +37,6 @@ pub struct Answers<M: Message> {
     pending: Pending,
     /// How many those are.
     unanswered: usize,
-    /// How long the call that was answered last had waited.
-    latency: Duration,
     /// `None` before the first response, which goes at once.
     last_response: Option<Instant>,
     timer: Pin<Box<Sleep>>,
@@ -86,7 +84,6 @@ impl<M: Message> Answers<M> {
             replies: Mailbox::default(),
             pending: Pending::default(),
             unanswered: 0,
-            latency: Duration::ZERO,
             last_response: None,
             timer: Box::pin(sleep_until(Instant::now())),
         }
@@ -95,7 +92,7 @@ impl<M: Message> Answers<M> {
     /// The time that is wanted between this stream's messages, each way. Reads have too little credit to wait.
     fn gathering(&self, now: Instant) -> Duration {
         if M::HAS_HEARTBEAT && M::Call::CLASS == Class::Writes {
-            gathering::period(now.into(), self.latency)
+            gathering::period(now.into())
         } else {
             Duration::ZERO
         }
@@ -109,27 +106,26 @@ impl<M: Message> Answers<M> {
     }
 
     /// Moves the replies that are ready into the response.
-    fn take_replies(&mut self, context: &mut Context, now: Instant, response: &mut M::Builder) {
+    fn take_replies(&mut self, context: &mut Context, response: &mut M::Builder) {
         while !M::is_full(response)
             && let Poll::Ready(delivery) = self.replies.poll_take(context)
         {
             match delivery {
                 Delivery::Reply(one) => {
-                    self.count_answered(now, (one.read_at, 1));
+                    self.count_answered((one.read_at, 1));
                     M::add(response, one.label, Ok(one.reply));
                 }
                 Delivery::Receipts(proved) => {
-                    proved.read_at.into_iter().for_each(|read| self.count_answered(now, read));
+                    proved.read_at.into_iter().for_each(|read| self.count_answered(read));
                     M::add_receipts(response, proved.group);
                 }
             }
         }
     }
 
-    fn count_answered(&mut self, now: Instant, (read_at, calls): (Instant, usize)) {
+    fn count_answered(&mut self, (read_at, calls): (Instant, usize)) {
         self.pending.remove(read_at, calls);
         self.unanswered -= calls;
-        self.latency = now - read_at;
     }
 
     /// Passes calls to the replica while there is credit. Returns whether it stopped for want of that.
@@ -236,7 +232,7 @@ impl<M: Message> Stream for Answers<M> {
         let budget = ready!(coop::poll_proceed(context));
         let held_until = this.held_until(now);
         if held_until.is_none() {
-            this.take_replies(context, now, &mut response);
+            this.take_replies(context, &mut response);
         }
         // Replies cannot keep calls from being read for long, since they run out unless more calls are.
         let is_blocked = !M::is_full(&response) && this.read_calls(context, now, &mut response)?;

@@ -101,7 +101,7 @@ pub struct History {
     /// it once the index nears the size of its disk (journal 2740).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keep_index_kib: Option<u64>,
-    /// Settings such as `endpoint` and `region`. `docs/storage.md` says what the environment adds to them.
+    /// Settings such as `endpoint` and `region`. `docs/operate/storage.md` says what the environment adds to them.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub s3: BTreeMap<String, String>,
     /// The network's public archives, each written like `archive`.

@@ -17,7 +17,7 @@ use epochal_storage::{
     copy_data, copy_whole_data, history_policy, missing_history, pruned_and_missing, restore_data,
     verify_archive_under, verify_backup, verify_data,
 };
-use rand::Rng;
+use rand::{Rng, RngExt};
 
 use crate::home::origin::FoundingFiles;
 use crate::home::{HomeLock, chain};
@@ -70,11 +70,13 @@ pub struct StoppedNode {
 impl Home {
     /// The store's settings, with the archives that the config names.
     pub(crate) fn store_options(&self, config: &Config) -> Result<Options> {
+        let segment_bytes = config.history.segment_kib as u64 * 1024;
         Ok(Options {
             cache_bytes: config.cache_mib << 20,
             redo_threads: config.cores(),
             sync_threads: 2,
-            segment_bytes: config.history.segment_kib as u64 * 1024,
+            segment_bytes,
+            stagger_bytes: crate::rng().random_range(0..=segment_bytes / 16 * 15),
             salt: crate::rng().next_u64(),
             archive: self.archive(&config.history)?,
             keep_segments: config.history.keep_segments,

@@ -2,11 +2,9 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use epochal_protocol::SecretKey;
-use rustix::process::{getegid, geteuid};
 use zeroize::Zeroizing;
 
 use crate::{Error, Result};
@@ -36,8 +34,7 @@ pub(crate) fn write_secret(path: &Path, secret: &[u8]) -> Result<()> {
 pub(crate) fn read_secret(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
     let failed = Error::file("read", path);
     let mut file = File::open(path).map_err(&failed)?;
-    let (metadata, user) = (file.metadata().map_err(&failed)?, (geteuid().as_raw(), getegid().as_raw()));
-    if !is_private(metadata.mode(), metadata.gid(), user) {
+    if !epochal_durable::is_private(&file.metadata().map_err(&failed)?) {
         return Err(Error::bad_file(path, "other users can read this key; run `chmod 600` on it"));
     }
     let mut secret = Zeroizing::new(Vec::new());
@@ -45,30 +42,11 @@ pub(crate) fn read_secret(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
     Ok(secret)
 }
 
-/// Whether a file with this mode and group is open to no user but this one.
-///
-/// Kubernetes opens a volume to a group at each mount, and a mounted secret's mode cannot be changed. A group that has the user's
-/// own number is by convention that user's alone. Root's is not.
-fn is_private(mode: u32, group: u32, (user, own_group): (u32, u32)) -> bool {
-    let is_own_group = group == own_group && group == user && user != 0;
-    mode & if is_own_group { 0o007 } else { 0o077 } == 0
-}
-
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
-
-    #[test]
-    fn a_key_may_be_open_to_the_users_own_group_and_to_no_other() {
-        assert!(is_private(0o660, 10001, (10001, 10001)));
-        for (mode, group, user) in
-            [(0o644, 7, (7, 7)), (0o640, 100, (7, 100)), (0o640, 7, (7, 100)), (0o640, 0, (0, 0))]
-        {
-            assert!(!is_private(mode, group, user), "{mode:o} {group} {user:?}");
-        }
-    }
 
     #[test]
     fn a_key_file_is_private_and_never_overwritten() {

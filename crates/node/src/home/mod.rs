@@ -142,6 +142,23 @@ impl Home {
         self.edit_config(|path, text, config| credential::edit(path, text, &config.credentials, name, grant))
     }
 
+    /// Makes `config.toml` these settings below a remark, beside the credentials and the seeds that it has. It says whether that changed it.
+    pub fn set_settings(&self, remark: &str, settings: toml::Table) -> Result<bool> {
+        let merged = |path: &Path, old: &str| {
+            let mut all: toml::Table = old.parse().map_err(|flaw| Error::bad_file(path, flaw))?;
+            all.retain(|name, _| ["credentials", "seeds"].contains(&name));
+            all.extend(settings.clone());
+            let text = format!("# {remark}\n{all}");
+            Config::parse(&text).map_err(|flaw| Error::bad_file(path, flaw))?;
+            Ok::<_, Error>((old.parse() != Ok(all)).then_some(text))
+        };
+        let path = self.config_file();
+        if merged(&path, &read_text(&path).map_err(Error::file("read", &path))?)?.is_none() {
+            return Ok(false);
+        }
+        self.edit_config(|path, old, _| Ok(merged(path, old)?.unwrap_or_else(|| old.into()))).map(|()| true)
+    }
+
     /// Replaces the text of `config.toml` with what `edit` makes of its path, its text and its settings.
     fn edit_config(&self, edit: impl FnOnce(&Path, &str, Config) -> Result<String>) -> Result<()> {
         self.config()?;

@@ -108,7 +108,7 @@ impl Node {
             (SecretKey::from_seed(&[number; 32]), [Handle::current(), Handle::current()]);
         let peers =
             Peers::new(&config, &secret, build, network, runtimes, Resolver::new(look_up), Box::new(deliver));
-        tokio::spawn(peers.clone().listen(listener, limits::PENDING_CONNECTIONS));
+        tokio::spawn(peers.clone().listen(listener, epochal_serving::limits::PENDING_CONNECTIONS));
         Self { number, address: address.to_string(), peers, progress, heard }
     }
 

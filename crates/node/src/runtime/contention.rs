@@ -40,6 +40,11 @@ impl Contention {
         if now < self.origin + latest + STALE { mean } else { Duration::ZERO }
     }
 
+    /// What that wait exceeds any by that a machine with idle cores has.
+    pub fn excess(&self, now: Instant) -> Duration {
+        self.wait(now).saturating_sub(HIGH)
+    }
+
     /// An idle worker is not an idle core, if other threads or processes keep the machine busy. Signatures cost more in
     /// smaller batches, so sharing a small block among workers would then only add to the overload.
     pub fn is_high(&self, now: Instant) -> bool {

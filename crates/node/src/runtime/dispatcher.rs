@@ -20,6 +20,7 @@ use crate::access::{Access, Need, Read};
 use crate::account_index::Index;
 use crate::cosigner::link::Link;
 use crate::limits;
+use crate::own_sets::{self, Legs};
 use crate::p2p::{Build, Peers, SOFTWARE, Traffic, WIRE_VERSION};
 use crate::runtime::credit::{self, Accounts, Class, Groups, Pools};
 use crate::runtime::delivery::Label;
@@ -209,9 +210,15 @@ impl Caller {
             (Vec::with_capacity(room), Vec::with_capacity(room), Vec::new());
         for (call, label) in calls {
             let screen = self.access.as_ref().and_then(|access| access.screen(&call));
+            let is_confined = screen.is_some();
             let waiter =
                 Waiter::new((&call, label), now, charge.split_off(Class::of(&call).1), reply_to(), screen);
             match call {
+                Call::Submit(request)
+                    if is_confined && let Some(positions) = own_sets::positions_in(&request) =>
+                {
+                    tokio::spawn(self.clone().submit_set(request.copy(), positions, waiter));
+                }
                 Call::Submit(request) => {
                     requests.push(request);
                     waiters.push(waiter);
@@ -220,13 +227,48 @@ impl Caller {
             }
         }
         // Copied, or they would pin their connection's whole buffer for as long as they wait.
-        let requests = Request::copy_all(&requests).into_iter().zip(waiters).collect();
+        self.queue(Request::copy_all(&requests).into_iter().zip(waiters).collect(), others);
+    }
+
+    fn queue(&self, requests: Vec<(Request, Waiter)>, others: Vec<(Call, Waiter)>) {
         // It fails only when the node is stopping, and then the connection closes.
         _ = self.dispatcher.calls[self.thread].send(Asked {
             connection: self.accounts.connection,
             requests,
             others,
         });
+    }
+
+    /// Queues the set of a credential that only pays, if it [may name](own_sets) the payments at these positions.
+    async fn submit_set(self, request: Request, positions: Vec<Position>, waiter: Waiter) {
+        let legs = tokio::time::timeout(limits::REPLY_TIMEOUT, self.legs_at(positions)).await;
+        match legs.unwrap_or(Err(CallError::Busy)) {
+            Ok(legs) if legs.are_all_known() => self.queue(vec![(request, waiter)], Vec::new()),
+            Ok(_) => waiter.refuse(&self.dispatcher.metrics, CallError::Forbidden),
+            Err(error) => waiter.refuse(&self.dispatcher.metrics, error),
+        }
+    }
+
+    /// Reads the entries at ascending positions, on this connection's credit.
+    async fn legs_at(&self, mut positions: Vec<Position>) -> Result<Legs, CallError> {
+        if positions.first() == Some(&Position(0)) {
+            return Err(CallError::Forbidden);
+        }
+        let (reader, mut legs) = (self.clone().with_access(None), Legs::default());
+        let is_own =
+            |sender| self.access.as_ref().is_some_and(|access| access.check(Need::Sender(sender)).is_ok());
+        // The last goes first, since a read waits only for its first position to be in the log.
+        for mut unread in [Vec::from_iter(positions.pop()), positions] {
+            while !unread.is_empty() {
+                let Response::Receipts(receipts) = reader.ask(Call::Receipts(unread.clone())).await.answer?
+                else {
+                    unreachable!("an answer is of its call's kind")
+                };
+                receipts.iter().for_each(|receipt| legs.add(&receipt.entry, is_own));
+                unread.drain(..receipts.len());
+            }
+        }
+        Ok(legs)
     }
 
     /// Makes a call and waits for its reply. Without credit it waits for that first, and is refused only if none comes.

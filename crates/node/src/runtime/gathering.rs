@@ -1,39 +1,47 @@
 //! Decides how long a stream's submissions and receipts should gather between its messages.
 //!
 //! A message costs both ends several times what one more call in it does, and each of thousands of clients has few calls
-//! to put in one. So a thread that is getting full trades a little latency for room. It is a proportional controller: the
-//! period grows with the part of the time that the thread is awake, and longer periods make that part smaller. A stream
-//! whose calls wait long in any case, as under overload, can afford a longer period than one whose calls are quick.
+//! to put in one. So a thread that is getting full trades a little latency for room.
+//!
+//! The period is clocked by the work that waits, either for this thread or for the machine's processors. A *spell* is the time
+//! from when the thread wakes until it has run out of work, which queueing theory calls the busy period. Spells are short while
+//! there is room, and grow without bound as the thread fills. So does the workers' wait as the machine fills. The period is
+//! in proportion to both, and longer periods shorten both. How long the calls take plays no part, since between distant sites
+//! they are slow on an idle network too.
 
 use std::cell::RefCell;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use epochal_api::MAX_GATHER_MS;
 
-/// The parts of the time awake between which the period grows from nothing to its longest.
-const BUSY: Range<f64> = 0.25..0.65;
+use super::contention::Contention;
+
+/// Spells of up to this length cost nothing. It is the usual [rest](super::moderation), so the thread is then half idle.
+const FREE_SPELL: Duration = Duration::from_millis(4);
+/// The period is so many times what the mean spell exceeds that by.
+const SPELL_GAIN: u32 = 2;
+/// It is also so many times the workers' [excess wait](Contention::excess). A transfer meets about as many such waits.
+const WAIT_GAIN: u32 = 16;
+const LONGEST_PERIOD: Duration = Duration::from_millis(MAX_GATHER_MS as u64);
 /// With fewer calls a second, the period is as much shorter. The thread is then busy with something else.
 const MANY_CALLS: f64 = 10_000.0;
-/// On a full thread, the period is one part in so many of the time that the stream's calls take.
-const LATENCY_DIVISOR: u32 = 2;
-/// The least period on a full thread.
-const FULL_PERIOD: Duration = Duration::from_millis(32);
-/// After each of these, the pressure goes a quarter of the way to what the measurements call for.
+/// After each of these, the period goes a quarter of the way to what the measurements call for.
 const SAMPLE: Duration = Duration::from_millis(100);
 
 thread_local! {
-    static LOAD: RefCell<Load> = RefCell::new(Load::new(Instant::now(), 0.0));
+    static LOAD: RefCell<Load> = RefCell::new(Load::new(Instant::now(), Duration::ZERO));
 }
 
 /// One thread's present sample.
 struct Load {
     since: Instant,
     awake_since: Instant,
-    awake_before: Duration,
+    /// The spells that have ended: their total length, and their number.
+    ended: (Duration, u32),
     calls: u64,
-    /// From 0 to 1, how full of calls the thread has lately been.
-    pressure: f64,
+    /// The workers' excess wait, when the latest spell ended.
+    wait: Duration,
+    period: Duration,
 }
 
 /// This thread has work again.
@@ -42,8 +50,9 @@ pub fn on_wake() {
 }
 
 /// This thread has run out of work.
-pub fn on_sleep() {
-    LOAD.with_borrow_mut(|load| load.awake_before += load.awake_since.elapsed());
+pub fn on_sleep(contention: &Contention) {
+    let now = Instant::now();
+    LOAD.with_borrow_mut(|load| load.on_sleep(now, contention.excess(now)));
 }
 
 /// This thread has read so many calls from a stream.
@@ -51,27 +60,41 @@ pub fn count_calls(calls: usize) {
     LOAD.with_borrow_mut(|load| load.calls += calls as u64);
 }
 
-/// The period for a stream of this thread, whose latest call was answered after this `latency`.
-pub fn period(now: Instant, latency: Duration) -> Duration {
-    LOAD.with_borrow_mut(|load| load.period(now, latency))
+/// The period for the streams of this thread, in whole milliseconds.
+pub fn period(now: Instant) -> Duration {
+    LOAD.with_borrow_mut(|load| load.period(now))
 }
 
 impl Load {
-    fn new(now: Instant, pressure: f64) -> Self {
-        Self { since: now, awake_since: now, awake_before: Duration::ZERO, calls: 0, pressure }
+    fn new(now: Instant, period: Duration) -> Self {
+        Self {
+            since: now,
+            awake_since: now,
+            ended: (Duration::ZERO, 0),
+            calls: 0,
+            wait: Duration::ZERO,
+            period,
+        }
     }
 
-    fn period(&mut self, now: Instant, latency: Duration) -> Duration {
+    fn on_sleep(&mut self, now: Instant, wait: Duration) {
+        self.wait = wait;
+        self.ended = (self.ended.0 + (now - self.awake_since), self.ended.1.saturating_add(1));
+    }
+
+    fn period(&mut self, now: Instant) -> Duration {
         let span = now - self.since;
         if span >= SAMPLE {
-            let awake = (self.awake_before + (now - self.awake_since)).div_duration_f64(span);
-            let fullness = ((awake - BUSY.start) / (BUSY.end - BUSY.start)).clamp(0.0, 1.0);
+            let spell = (self.ended.0 + (now - self.awake_since)) / self.ended.1.max(1);
             let calls = (self.calls as f64 / span.as_secs_f64() / MANY_CALLS).min(1.0);
-            let kept = 0.75f64.powf(span.div_duration_f64(SAMPLE));
-            *self = Self::new(now, self.pressure * kept + fullness * calls * (1.0 - kept));
+            let wanted = spell.saturating_sub(FREE_SPELL) * SPELL_GAIN + self.wait * WAIT_GAIN;
+            let wanted = wanted.min(LONGEST_PERIOD).mul_f64(calls);
+            // A long rest forgets the past. One long stall counts only once, since it says little of what follows.
+            let samples = if wanted < self.period { span.div_duration_f64(SAMPLE) } else { 1.0 };
+            let kept = 0.75f64.powf(samples);
+            *self = Self::new(now, self.period.mul_f64(kept) + wanted.mul_f64(1.0 - kept));
         }
-        let period = FULL_PERIOD.max(latency / LATENCY_DIVISOR).mul_f64(self.pressure);
-        Duration::from_millis((period.as_millis() as u64).min(MAX_GATHER_MS.into()))
+        Duration::from_millis(self.period.as_millis() as u64)
     }
 }
 
@@ -79,25 +102,49 @@ impl Load {
 mod tests {
     use super::*;
 
-    #[test]
-    fn messages_gather_only_while_many_calls_keep_the_thread_busy() {
-        let mut load = Load::new(Instant::now(), 0.0);
-        let mut settle = |(percent_awake, calls_a_second): (u32, u64)| {
-            let sample = |_, _| {
-                let end = load.since + SAMPLE;
-                (load.awake_since, load.calls) = (end - SAMPLE * percent_awake / 100, calls_a_second / 10);
-                load.period(end, Duration::ZERO).as_millis()
-            };
-            (0..20).fold(0, sample)
-        };
-        assert_eq!([(20, 50_000), (45, 50_000), (100, 50_000), (100, 200)].map(&mut settle), [0, 15, 31, 0]);
+    /// The period in ms, and the percentage of the time awake, of a thread after ten seconds of this load. A message takes
+    /// it 25 µs, and a call 3.
+    fn settle(load: &mut Load, streams: f64, calls_a_second: f64) -> (u128, u32) {
+        let (mut now, mut outcome) = (load.since.max(load.awake_since), (0, 0));
+        let end = now + Duration::from_secs(10);
+        while now < end {
+            let period = load.period(now);
+            let messages = calls_a_second.min(streams / period.as_secs_f64());
+            let awake = (25e-6 * messages + 3e-6 * calls_a_second).min(0.99);
+            let spell = FREE_SPELL.mul_f64(awake / (1.0 - awake));
+            load.on_sleep(now + spell, Duration::ZERO);
+            now += spell + FREE_SPELL;
+            load.awake_since = now;
+            load.calls += (calls_a_second * (spell + FREE_SPELL).as_secs_f64()) as u64;
+            outcome = (period.as_millis(), (100.0 * awake) as u32);
+        }
+        outcome
     }
 
     #[test]
-    fn a_stream_with_slow_calls_gathers_for_longer_but_only_on_a_busy_thread() {
-        let now = Instant::now();
-        let period =
-            |(pressure, ms)| Load::new(now, pressure).period(now, Duration::from_millis(ms)).as_millis();
-        assert_eq!([(0.5, 20), (0.5, 250), (0.5, 9000), (0.0, 9000)].map(period), [16, 62, 96, 0]);
+    fn messages_gather_for_as_long_as_it_takes_to_keep_up_and_not_at_all_while_there_is_room() {
+        let mut load = Load::new(Instant::now(), Duration::ZERO);
+        assert_eq!(settle(&mut load, 500.0, 17_000.0), (0, 47));
+        let (period, awake) = settle(&mut load, 500.0, 100_000.0);
+        assert!((16..40).contains(&period) && awake < 90, "{period} ms, {awake}% awake");
+        assert_eq!(settle(&mut load, 5000.0, 200_000.0).0, u128::from(MAX_GATHER_MS) - 1);
+        assert_eq!(settle(&mut load, 500.0, 17_000.0), (0, 47));
+    }
+
+    #[test]
+    fn a_thread_with_room_gathers_while_the_workers_wait_for_processors() {
+        let mut load = Load { calls: 10_000, ..Load::new(Instant::now(), Duration::ZERO) };
+        load.on_sleep(load.since + FREE_SPELL, Duration::from_millis(2));
+        load.awake_since = load.since + SAMPLE;
+        assert_eq!(load.period(load.awake_since).as_millis(), 8);
+    }
+
+    #[test]
+    fn a_stall_counts_once_and_other_work_not_at_all() {
+        let period = |calls| {
+            let mut load = Load { calls, ..Load::new(Instant::now(), Duration::ZERO) };
+            load.period(load.since + Duration::from_secs(2)).as_millis()
+        };
+        assert_eq!([100_000, 400].map(period), [24, 0]);
     }
 }

@@ -1,4 +1,4 @@
-//! The threads that keep slow work off the replica's: the executor and its page readers, workers for computation, one
+//! The threads that keep slow work off the replica's: the executor, its hashers and its page readers, workers for computation, one
 //! thread for each lane of the store, a few for clients' reads, one for each archive, and one that scrubs the history. They
 //! sleep when they have nothing to do, and if one fails the node stops.
 
@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 use epochal_ledger::share_hashing_within_pool;
 use epochal_protocol::BatchVerifier;
 use epochal_replica::{
-    Command, Event, Executor, ExecutorInput, ExecutorOutput, Fetch, IdleWorkers, Job, JobStep, Lane,
+    Command, Event, Executor, ExecutorInput, ExecutorOutput, Fetch, HashJob, IdleWorkers, Job, JobStep, Lane,
     Requester, Task,
 };
 use epochal_storage::{Store, StoreError};
+use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::runtime::clock::Clock;
@@ -22,6 +23,7 @@ use crate::runtime::contention::Contention;
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::queue::Queue;
 use crate::runtime::scrub_pace::ScrubPace;
+use crate::runtime::stagger::Stagger;
 use crate::runtime::trust_saver::TrustSaver;
 use crate::runtime::turns::Turns;
 use crate::runtime::waiters::credential_of;
@@ -31,6 +33,8 @@ use crate::{Error, Result, limits};
 /// Page readers wait for the disk much of the time, so even one core has use for two. Each keeps many reads in flight.
 const MIN_PAGE_READERS: usize = 2;
 const MAX_PAGE_READERS: usize = 8;
+/// While one hasher updates the tree, or waits for a helper that has lost its core, the other hashes the next block's leaves.
+const HASHERS: usize = 2;
 
 /// Owns those threads and their queues. Dropping it waits for them to finish what they were given, but for those that
 /// may be waiting for an archive. What those do is safe to cut short, and they keep the home locked until they end.
@@ -39,6 +43,7 @@ pub struct Threads {
     jobs: Arc<Queue<(Job, Instant)>>,
     executor: Arc<Queue<ExecutorInput>>,
     fetches: Arc<Queue<Fetch>>,
+    hash_jobs: Arc<Queue<HashJob>>,
     lanes: BTreeMap<Lane, Arc<Queue<Task>>>,
     /// Clients' part of the read lane. Peers have the lane's own thread to themselves.
     client_reads: Arc<Turns<Task>>,
@@ -66,6 +71,7 @@ impl Threads {
             jobs: Arc::default(),
             executor: Arc::default(),
             fetches: Arc::default(),
+            hash_jobs: Arc::default(),
             lanes: BTreeMap::new(),
             client_reads: Arc::default(),
             stop: Arc::default(),
@@ -82,20 +88,21 @@ impl Threads {
                 Ok(())
             })?;
         }
-        let (inputs, fetches) = (threads.executor.clone(), threads.fetches.clone());
+        let (inputs, fetches, hash_jobs) =
+            (threads.executor.clone(), threads.fetches.clone(), threads.hash_jobs.clone());
         threads.spawn("executor".into(), move |inbox| {
-            // The executor is one of the pool's threads, and the others help it to hash large blocks.
-            let pool = rayon::ThreadPoolBuilder::new()
-                .num_threads(workers.div_ceil(limits::CORES_PER_HASHING_THREAD))
-                .thread_name(|_| "hashing".into())
-                .start_handler(|_| share_hashing_within_pool())
-                .use_current_thread()
-                .build()
-                .map_err(|error| Error::System(std::io::Error::other(error)))?;
-            share_hashing_within_pool();
-            pool.install(|| run_executor(&inputs, &fetches, inbox));
-            Ok(())
+            with_hashing_threads(workers, || run_executor(&inputs, &fetches, &hash_jobs, inbox))
         })?;
+        for _ in 0..HASHERS {
+            let (inputs, hash_jobs) = (threads.executor.clone(), threads.hash_jobs.clone());
+            threads.spawn("hasher".into(), move |_| {
+                with_hashing_threads(workers, || {
+                    while let Some(job) = hash_jobs.take() {
+                        inputs.push(ExecutorInput::Hashed(job.run()));
+                    }
+                })
+            })?;
+        }
         for reader in 0..workers.clamp(MIN_PAGE_READERS, MAX_PAGE_READERS) {
             let (inputs, fetches) = (threads.executor.clone(), threads.fetches.clone());
             // Half of the readers fill a cold cache first. Otherwise a backlog of blocks would keep it cold.
@@ -191,6 +198,21 @@ impl Threads {
     }
 }
 
+/// Runs `body` on this thread, as one of a pool whose others help it to hash large blocks. No two callers share a pool, because
+/// a thread that waits for its helpers takes up any of the pool's work, and one block's hashing may wait for another's.
+fn with_hashing_threads(workers: usize, body: impl FnOnce() + Send) -> Result<()> {
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(workers.div_ceil(limits::CORES_PER_HASHING_THREAD))
+        .thread_name(|_| "hashing".into())
+        .start_handler(|_| share_hashing_within_pool())
+        .use_current_thread()
+        .build()
+        .map_err(|error| Error::System(std::io::Error::other(error)))?;
+    share_hashing_within_pool();
+    pool.install(body);
+    Ok(())
+}
+
 fn queue_job(jobs: &Queue<(Job, Instant)>, job: Job, given: Instant) {
     let is_urgent = job.is_urgent();
     jobs.push_past((job, given), |(queued, _)| is_urgent && !queued.is_urgent());
@@ -227,7 +249,12 @@ fn run_job(
 }
 
 /// Work that is left when the node stops is dropped, since the log has all that a restart needs.
-fn run_executor(inputs: &Queue<ExecutorInput>, fetches: &Queue<Fetch>, inbox: &Inbox) {
+fn run_executor(
+    inputs: &Queue<ExecutorInput>,
+    fetches: &Queue<Fetch>,
+    hash_jobs: &Queue<HashJob>,
+    inbox: &Inbox,
+) {
     let (mut executor, mut clock) = (Executor::default(), Clock::start());
     while !inputs.is_closed() {
         inputs
@@ -238,6 +265,7 @@ fn run_executor(inputs: &Queue<ExecutorInput>, fetches: &Queue<Fetch>, inbox: &I
         for output in executor.advance(clock.now()) {
             match output {
                 ExecutorOutput::Report(report) => reports.push(Input::Event(Event::Report(report))),
+                ExecutorOutput::Hash(job) => hash_jobs.push(job),
                 ExecutorOutput::Fetch(fetch) => {
                     let is_urgent = fetch.is_urgent();
                     fetches.push_past(fetch, |queued| is_urgent && !queued.is_urgent());
@@ -277,7 +305,10 @@ fn run_lane(
 fn run_scrub(store: &Store, stop: &Queue<()>) -> Result<()> {
     let (mut pace, mut next_search) = (ScrubPace::default(), Instant::now());
     while !stop.is_closed() {
-        let is_protecting = store.protect().map_err(Error::DiskFailed)?;
+        let mut is_protecting = false;
+        for _ in 0..ScrubPace::steps_of_parity(store.parity_backlog()) {
+            is_protecting = store.protect().map_err(Error::DiskFailed)?;
+        }
         let is_busy = store.reread().map_err(Error::DiskFailed)? || is_protecting;
         if !is_busy {
             pace = ScrubPace::default();
@@ -306,7 +337,12 @@ fn run_client_reads(store: &Store, reads: &Turns<Task>, stalls: &Stalls, inbox: 
 
 /// An archive that fails costs only disk space, so the node goes on.
 fn run_archive(store: &Store, stop: &Queue<()>) -> Result<()> {
+    let mut stagger = Stagger::new(Instant::now());
     while !stop.is_closed() {
+        if let Some(delay) = stagger.delay(store.archive_lag(), Instant::now(), crate::rng().random()) {
+            stop.take_all(Some(Instant::now() + delay));
+            continue;
+        }
         let rest = match store.archive() {
             Ok(true) => continue,
             Ok(false) => limits::UPKEEP,
@@ -336,6 +372,7 @@ impl Drop for Threads {
         self.jobs.close();
         self.executor.close();
         self.fetches.close();
+        self.hash_jobs.close();
         self.stop.close();
         self.client_reads.close();
         self.lanes.values().for_each(|tasks| tasks.close());

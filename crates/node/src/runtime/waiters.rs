@@ -81,6 +81,14 @@ impl Waiter {
         Self { label, since, has_submitted, charge, reply_to: Some(reply_to), screen }
     }
 
+    /// Answers a call that will not reach the replica.
+    pub fn refuse(self, metrics: &Metrics, error: CallError) {
+        self.charge.account().penalise(credit::now(), error.penalty_micros());
+        if let Some(reply_to) = self.reply_to {
+            reply_to.send(self.label, self.since, metrics.refusal(error), Some(self.charge));
+        }
+    }
+
     /// Whether its stream takes receipts in groups, and this one needs no care of its own.
     fn takes_in_group(&self, logged: &Request) -> bool {
         matches!(self.reply_to, Some(ReplyTo::Stream { has_heartbeat: true, .. }))

@@ -3,13 +3,11 @@
 //! It has a file of its own because the node's log drops lines under a flood. Whose account was read is looked up here, so
 //! that no caller waits for it.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use epochal_protocol::{ClientId, MemberId, Position, Sender, Slot};
 use epochal_replica::{Call, Response};
+use epochal_serving::trail;
 use serde::Serialize;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, timeout_at};
@@ -17,9 +15,6 @@ use tokio::time::{Instant, timeout_at};
 use crate::access::{Noted, Read};
 use crate::limits;
 use crate::runtime::dispatcher::Caller;
-
-/// At this size the file becomes `access.log.1`, in place of the one before.
-const MAX_BYTES: u64 = 128 << 20;
 
 #[derive(Serialize)]
 struct Line<'a> {
@@ -50,7 +45,8 @@ pub async fn write(path: PathBuf, mut reads: UnboundedReceiver<Noted>, caller: C
         }
         let path = path.clone();
         if !text.is_empty()
-            && let Ok(Err(error)) = tokio::task::spawn_blocking(move || append(&path, &text)).await
+            && let Ok(Err(error)) =
+                tokio::task::spawn_blocking(move || trail::append(&path, 1, &mut text.into())).await
         {
             tracing::error!(%error, "cannot write access.log, so some reads are missing from it");
         }
@@ -79,28 +75,4 @@ async fn member_of(client: ClientId, caller: &Caller) -> Option<MemberId> {
     let call = Call::Slot { slot: Slot::Window(Sender::Client(client)), min_position: Position(0) };
     let Ok(Response::Slot(proof)) = caller.ask(call).await.answer else { return None };
     proof.member_of(client, &proof.commit_proof.ledger_head()?.state_root).ok()?
-}
-
-/// The file is opened each time, so that it can be moved away without telling the node.
-fn append(path: &Path, text: &str) -> io::Result<()> {
-    if fs::symlink_metadata(path).is_ok_and(|file| file.len() >= MAX_BYTES) {
-        fs::rename(path, path.with_added_extension("1"))?;
-    }
-    File::options()
-        .append(true)
-        .create(true)
-        .mode(0o600)
-        .custom_flags(libc::O_NOFOLLOW)
-        .open(path)?
-        .write_all(text.as_bytes())
-}
-
-#[test]
-fn a_full_file_is_set_aside_and_a_new_one_begun() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("access.log");
-    File::create(&path).unwrap().set_len(MAX_BYTES - 1).unwrap();
-    ["a", "b", "c"].into_iter().for_each(|text| append(&path, text).unwrap());
-    assert_eq!(fs::read(&path).unwrap(), b"bc");
-    assert_eq!(fs::metadata(folder.path().join("access.log.1")).unwrap().len(), MAX_BYTES);
 }

@@ -108,7 +108,7 @@ impl Monitor {
             return None;
         }
         let warning = "this validator lacks old entries, and most of the others are not whole either. Erase no disk, \
-                       and see \"A gap that nobody can fill\" in docs/history.md";
+                       and see \"A gap that nobody can fill\" in docs/operate/history.md";
         let outage = self.history.get_or_insert(Outage { since: now, reported: None });
         outage.report(warning, now).then(|| warning.into())
     }

@@ -3,32 +3,39 @@
 
 use std::collections::HashMap;
 use std::io::{self, IsTerminal, Write};
+use std::sync::LazyLock;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tracing::callsite::Identifier;
 use tracing::{Event, Level, Subscriber};
+use tracing_subscriber::fmt::writer::MakeWriterExt;
 use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{EnvFilter, Layer};
 
 use crate::LogFormat;
 
+/// A gateway's database tells of every file that it opens.
+const USUAL_FILTER: &str = "info,fjall=warn,lsm_tree=warn";
 /// How long a thread waits for its line to be written. After that, lines are dropped until it has been.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// One statement may write so many lines at once, which is several for each member of a large network.
 const BURST: u32 = 1000;
 /// After a burst it may write one line in this time.
 const INTERVAL: Duration = Duration::from_secs(1);
+/// How many lines of a trace may wait to be written.
+const TRACE_BACKLOG: usize = 1 << 16;
 
 /// Logs to standard error, filtered by `RUST_LOG`, unless the program has already set a subscriber.
 pub fn start(format: LogFormat) {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(USUAL_FILTER));
     let Ok(writer) = Writer::start(io::stderr()) else { return };
     // An error would be reported with `eprintln!`, which panics if that fails too.
     let lines = tracing_subscriber::fmt::layer().with_target(false).log_internal_errors(false);
-    let lines = lines.with_writer(std::sync::Mutex::new(writer));
+    let lines =
+        lines.with_writer(std::sync::Mutex::new(writer).with_max_level(Level::DEBUG).or_else(|| Traces));
     let lines = match format {
         LogFormat::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
         LogFormat::Json => lines.json().flatten_event(true).boxed(),
@@ -69,6 +76,32 @@ impl Write for Writer {
             _ = self.lines.try_send(line.to_vec());
             self.is_stuck = self.written.recv_timeout(PATIENCE).is_err();
         }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Writes the lines of a trace, and waits for none, since that would change the times that they record.
+struct Traces;
+
+impl Write for Traces {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        static LINES: LazyLock<SyncSender<Vec<u8>>> = LazyLock::new(|| {
+            let (lines, unwritten) = sync_channel::<Vec<u8>>(TRACE_BACKLOG);
+            _ = std::thread::Builder::new().name("tracer".into()).spawn(move || {
+                while let Ok(mut text) = unwritten.recv() {
+                    // Lines that come meanwhile wake nobody.
+                    std::thread::sleep(PATIENCE);
+                    text.extend(unwritten.try_iter().flatten());
+                    _ = io::stderr().write_all(&text);
+                }
+            });
+            lines
+        });
+        _ = LINES.try_send(line.to_vec());
         Ok(line.len())
     }
 

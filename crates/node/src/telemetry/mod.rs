@@ -5,7 +5,6 @@
 pub mod access_log;
 pub mod admin;
 pub mod disks;
-pub mod exposition;
 pub mod health;
 pub mod logging;
 pub mod metrics;
@@ -14,3 +13,5 @@ pub mod stalls;
 pub mod succession;
 pub mod tally;
 mod waits;
+
+pub use epochal_serving::exposition;

@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use epochal_node::{Error, History};
+use epochal_known_bug::known_bug;
+use epochal_node::{Error, History, Statements};
 use epochal_protocol::Position;
 use epochal_storage::{Trusted, verify_archive};
 use serde_json::json;
@@ -54,6 +55,50 @@ fn a_resend_is_answered_from_the_archive_once_its_segment_is_pruned() {
     let verdict = verify_archive(solo.home.archive(&history).unwrap().unwrap(), genesis(&solo)).unwrap();
     assert!(verdict.problems.is_empty(), "{verdict:?}");
     assert_eq!(verdict.proved[..], [Position(1)..Position(TRANSFERS + 1)][..]);
+}
+
+#[known_bug("S1003", fails_with = "the newer entries were never indexed")]
+#[test]
+fn an_index_that_cannot_read_old_entries_still_reads_newer_ones() {
+    let history = History {
+        segment_kib: 8,
+        archive: Some("archive".into()),
+        keep_segments: Some(0),
+        ..History::default()
+    };
+    let mut solo = Solo::founded(|config| {
+        config.history = history;
+        config.statements = Some(Statements { genesis: "genesis.json".into(), accounts_csv: None });
+    });
+    let home = solo.home.path().to_owned();
+    std::fs::write(home.join("genesis.json"), serde_json::to_vec(&solo.genesis).unwrap()).unwrap();
+    solo.start();
+    (0..TRANSFERS).for_each(|sequence| settle(&solo, sequence));
+    solo.halt();
+    solo.start();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while count(&solo, ".index") > 0 {
+        assert!(Instant::now() < deadline, "it never pruned");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    settle(&solo, TRANSFERS);
+    solo.halt();
+    std::fs::remove_dir_all(home.join("statements")).unwrap();
+    std::fs::remove_dir_all(home.join("archive")).unwrap();
+    std::fs::create_dir(home.join("archive")).unwrap();
+    std::fs::write(home.join("archive").join(epochal_archive::MARKER), "").unwrap();
+    solo.start();
+
+    let (_, entry) = solo.post("get_log", &json!({"from": (TRANSFERS + 1).to_string()}).to_string());
+    assert!(entry["problem"].is_null(), "{entry}");
+    let (call, deadline) = (
+        json!({"account": 1, "from": (TRANSFERS + 1).to_string()}).to_string(),
+        Instant::now() + Duration::from_secs(3),
+    );
+    while solo.post("get_statement", &call).0 != 200 {
+        assert!(Instant::now() < deadline, "the newer entries were never indexed");
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }
 
 #[test]

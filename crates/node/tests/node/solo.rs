@@ -1,5 +1,6 @@
 //! A network of one validator, one client and two accounts. Its node and its cosigner run on threads of the test.
 
+use std::collections::VecDeque;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,7 +12,7 @@ use epochal_client::{Client, Network, Options};
 use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
 use epochal_node::{Config, CosignerHome, Home, Machine, Statements};
 use epochal_protocol::*;
-use epochal_replica::{Action, Event, Replica};
+use epochal_replica::{Action, Event, Replica, Task};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
@@ -24,6 +25,8 @@ pub struct Solo {
     pub home: Home,
     pub config: Config,
     pub genesis: Genesis,
+    /// How long each commit is kept from the log, and so from the index. It counts from the next start.
+    pub log_lag: Duration,
     halt: Arc<AtomicBool>,
     overheard: Arc<Mutex<Vec<Event>>>,
     running: Option<JoinHandle<epochal_node::Result<()>>>,
@@ -107,6 +110,7 @@ impl Solo {
             home,
             config,
             genesis,
+            log_lag: Duration::ZERO,
             halt: Arc::default(),
             overheard: Arc::default(),
             running: None,
@@ -169,9 +173,10 @@ impl Solo {
         }
         self.halt = Arc::default();
         let (home, halt, overheard) = (self.home.clone(), self.halt.clone(), self.overheard.clone());
+        let (log_lag, late) = (self.log_lag, VecDeque::new());
         let running = std::thread::spawn(move || {
             epochal_node::run_with(&home, |setup, recovered, now| {
-                Ok(Haltable { replica: Replica::new(setup, recovered, now)?, halt, overheard })
+                Ok(Haltable { replica: Replica::new(setup, recovered, now)?, halt, overheard, log_lag, late })
             })
         });
         self.running = Some(running);
@@ -266,6 +271,9 @@ struct Haltable {
     replica: Replica,
     overheard: Arc<Mutex<Vec<Event>>>,
     halt: Arc<AtomicBool>,
+    log_lag: Duration,
+    /// The commits that are being kept from the log, and until when.
+    late: VecDeque<(Time, Action)>,
 }
 
 impl Machine for Haltable {
@@ -279,10 +287,15 @@ impl Machine for Haltable {
     fn advance(&mut self, now: Time) -> Vec<Action> {
         self.overheard.lock().unwrap().drain(..).for_each(|event| self.replica.handle(now, event));
         if self.halt.load(Relaxed) {
-            vec![Action::Halt("the test says so".into())]
-        } else {
-            self.replica.advance(now)
+            return vec![Action::Halt("the test says so".into())];
         }
+        let mut actions = self.replica.advance(now);
+        if !self.log_lag.is_zero() {
+            let commits = actions.extract_if(.., |action| matches!(action, Action::Store(Task::Commit(_))));
+            self.late.extend(commits.map(|commit| (now + self.log_lag, commit)));
+            actions.extend(std::iter::from_fn(|| Some(self.late.pop_front_if(|(due, _)| *due <= now)?.1)));
+        }
+        actions
     }
 
     fn deadline(&self) -> Time {

@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::ViewCertificate;
-use epochal_ledger::{ChunkIndex, Held};
+use epochal_ledger::{ChunkIndex, Held, MemoryPages, PAGE_BYTES, PageIndex, State};
 use epochal_node::WIRE_VERSIONS;
 use epochal_protocol::log_tree::{Frontier, RangeProof};
 use epochal_protocol::*;
-use epochal_replica::{Message, PeerStatus, Shard, StateSyncAnswer, StateSyncMessage, Want};
+use epochal_replica::{
+    Audience, Message, PeerStatus, RelayPlan, Shard, StateSyncAnswer, StateSyncMessage, Want,
+};
 use epochal_storage::{EffectsMark, EffectsRun, SalvageOffer, SalvageWant};
 
 use crate::solo::{key, voting_key};
@@ -76,8 +78,9 @@ fn samples() -> Vec<(&'static str, Message)> {
         index: 31,
         bytes: vec![32, 33].into(),
         proof: proof.clone(),
-        audience: epochal_replica::Audience::Site("frankfurt".parse().unwrap()),
+        audience: Audience::Site("frankfurt".parse().unwrap()),
     };
+    let plan = RelayPlan { sites: vec![("frankfurt".parse().unwrap(), vec![seat])], signature };
 
     let next = vec![Seat {
         member: MemberId(34),
@@ -122,6 +125,10 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("overdue", Message::Overdue(payload.clone())),
         ("header", Message::Header(Box::new(proposal.clone()))),
         ("block", Message::Block(Block { proposal, payload })),
+        (
+            "planned-stripe",
+            Message::Shard(Shard { audience: Audience::Planned(plan.into()), ..shard.clone() }),
+        ),
         ("stripe", Message::Shard(shard)),
         ("vote", Message::Vote(Vote { vote_data, share })),
         ("certificate", Message::Certificate(ViewCertificate::Qc(qc.clone().into()))),
@@ -166,6 +173,7 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("entries", Message::Entries { from, under, proved }),
         ("entries-not-now", Message::EntriesNotNow { from, under }),
         ("objection", Message::Objection { epoch, view, grievance: epochal_replica::Grievance::Hearsay }),
+        ("condition", Message::Condition { epoch, view, condition: encoded_as((true, false, 105u32)) }),
         ("want-chunk", ask(Want::Chunk(ChunkIndex::FIRST.sibling(1), Held::new(vec![hash(61)])))),
         ("want-effects", ask(Want::Effects(Some(mark)))),
         ("want-older-effects", ask(Want::OlderEffects(mark))),
@@ -243,6 +251,26 @@ fn no_kind_of_message_lacks_a_sample() {
         let flaw = codec::decode::<Message>(&[tag]).unwrap_err().to_string();
         assert!(flaw.contains("Unexpected variant"), "there is a message with the tag {tag}");
     }
+}
+
+#[test]
+fn a_peer_of_wire_8_gets_the_pages_of_a_chunk_as_they_are() {
+    let file = Arc::new(MemoryPages::new());
+    file.insert(PageIndex(0), &[7; PAGE_BYTES]);
+    let state = State::open(file.clone(), file.hashes(), 0, Position(0));
+    let packed = state.draft_chunk(ChunkIndex::FIRST, &Held::default()).finish().unwrap();
+    let mut message = samples().into_iter().find(|(name, _)| *name == "chunk").unwrap().1;
+    if let Message::StateSync(StateSyncMessage::Answer {
+        answer: StateSyncAnswer::Chunk { chunk, .. }, ..
+    }) = &mut message
+    {
+        *chunk = packed;
+    }
+    let has_page = [0, 1].map(|nth| {
+        let frame = (WIRE_VERSIONS[nth].encode)(&message).unwrap();
+        frame.body().windows(PAGE_BYTES).any(|bytes| bytes == [7; PAGE_BYTES])
+    });
+    assert_eq!(has_page, [true, false]);
 }
 
 #[test]

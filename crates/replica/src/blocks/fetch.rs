@@ -16,7 +16,7 @@ use crate::peers::{Peers, Service};
 use crate::{Message, Milestone};
 
 /// What a peer may take to answer, beside the round trip.
-const SERVICE_TIME: Duration = Duration::from_millis(30);
+pub(super) const SERVICE_TIME: Duration = Duration::from_millis(30);
 /// How much of the QC latency a silence is allowed at first. It doubles with each attempt. That latency includes our own
 /// waits, so allowing all of it would let Byzantine relays make each round longer than the last.
 const FIRST_ALLOWANCE: Duration = Duration::from_millis(100);

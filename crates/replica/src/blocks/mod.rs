@@ -1,10 +1,12 @@
 //! Block dissemination: how a block gets from its leader into every validator's block tree.
 //!
 //! A small block goes straight to everyone. A large one is erasure coded, and each shard goes to one relay in each site, which
-//! passes it to everyone there. Whatever does not come by itself is fetched.
+//! passes it to everyone there. A busy leader sends only its own site's relays theirs, and those send the others'.
+//! Whatever does not come by itself is fetched.
 
 mod body;
 mod builder;
+mod dealer;
 mod erasure;
 mod fetch;
 mod held;
@@ -13,6 +15,7 @@ mod payload_part;
 mod pending;
 mod relay_choice;
 mod relay_duty;
+mod relay_plan;
 mod relays;
 mod server;
 mod shortfall;
@@ -20,6 +23,7 @@ mod small_shards;
 
 pub(crate) use body::{BlockBody, Slot};
 pub(crate) use builder::BlockBuilder;
+pub(crate) use dealer::Dealer;
 pub use erasure::Shard;
 pub(crate) use erasure::{Shards, decode};
 pub(crate) use fetch::BlockFetcher;

@@ -19,7 +19,8 @@ use super::erasure::Shard;
 use super::payload_part::Verdict;
 use crate::context::Context;
 use crate::job::Work;
-use crate::outbox::{Outbox, stage};
+use crate::outbox::Outbox;
+use crate::trace::stage;
 use crate::{Milestone, Task, limits};
 
 /// The blocks that are known of and are not yet in the tree.
@@ -280,13 +281,15 @@ impl PendingBlocks {
     /// A block of the next view waits for that view even to be checked, or its leader could take the workers, and
     /// draw the head, away from the present one.
     ///
-    /// A certified block at or below the [`replay_height`] is taken on its quorum's word, as its entries would be in a
-    /// replay. So a node that cannot check signatures as fast as they come stays within that many blocks of the head, and
-    /// fetches nothing. Only a few checks run at once, since this must be decided as late as possible.
-    pub fn assemble(&mut self, cx: &Context, safety: &Safety, tree: &mut BlockTree, out: &mut Outbox) {
-        let (view, replayed) = (safety.view(), replay_height(cx, safety));
+    /// A certified block is taken on its quorum's word, as its entries would be in a replay: a blocking set of honest validators has
+    /// checked it, and our vote is no longer wanted. So a node that cannot check signatures as fast as they come stays near the head.
+    /// It begins no check while one that a QC has overtaken is still running, since the next is likely to be overtaken too.
+    pub fn assemble(&mut self, safety: &Safety, tree: &mut BlockTree, out: &mut Outbox) {
+        let view = safety.view();
         self.certified_goals(safety, tree).for_each(|goal| self.mark_certified(goal));
-        let running = self.blocks.values().filter(|pending| matches!(pending.body, Body::Checking)).count();
+        let running = self.blocks.values().filter(|pending| matches!(pending.body, Body::Checking));
+        let is_overtaken = running.clone().any(|pending| pending.is_certified);
+        let room = if is_overtaken { 0 } else { limits::CHECKING_BLOCKS.saturating_sub(running.count()) };
         let mut checks = Vec::new();
         let (is_full, is_long_stall) = (is_full(safety, tree), is_long_stall(safety));
         let (mut count, mut bytes) = tree.uncommitted_of(view);
@@ -299,8 +302,8 @@ impl PendingBlocks {
             {
                 return true;
             }
-            let is_vouched_for = pending.is_certified && at.height <= replayed;
-            let may_check = running + checks.len() < limits::CHECKING_BLOCKS;
+            let is_vouched_for = pending.is_certified;
+            let may_check = checks.len() < room;
             match std::mem::replace(&mut pending.body, Body::Checking) {
                 Body::Gathering(held) if is_vouched_for || may_check => {
                     out.reached(Milestone::RebuiltFromShards);

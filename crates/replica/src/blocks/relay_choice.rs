@@ -33,7 +33,8 @@ pub(crate) struct Choice<'a> {
     pub collectors: Vec<PublicKey>,
     /// How long a peer may be silent.
     pub timeout: Duration,
-    /// The payload has at most this many.
+    /// The weight of the payload's requests, and the bytes of its encoding. Those may be a guess.
+    pub weight: usize,
     pub bytes: usize,
     /// Whether more full payloads are waiting.
     pub is_backlogged: bool,
@@ -45,7 +46,7 @@ impl Choice<'_> {
         let (mut rest, sites) = (self.peers.connected(), self.peers.sites());
         let fewest = fewest_shards(self.bytes, self.cx.seats().min(MAX_RELAY_SEATS));
         let mut widest = MAX_RELAY_SEATS;
-        if self.bytes * rest.len() <= self.cx.tuning.direct_bytes || fewest > MAX_SHARDS {
+        if self.weight * rest.len() <= self.cx.tuning.direct_bytes || fewest > MAX_SHARDS {
             return Relays::default();
         }
         let (mut audiences, mut served, proven) = (Vec::new(), Vec::new(), self.peers.proven_relays(self.cx));
@@ -70,7 +71,7 @@ impl Choice<'_> {
             };
             audiences.push((outside, relays));
         }
-        Relays { audiences, widest: self.cx.seats().min(widest.max(rest.len())) }
+        Relays { audiences, widest: self.cx.seats().min(widest.max(rest.len())), bytes: self.bytes }
     }
 
     /// The fewest relays that may pass so many shards to so many listeners.
@@ -82,7 +83,7 @@ impl Choice<'_> {
     /// How many relays it takes for each to send `relay_bytes`, so many `times`. In a vast committee it is always messages that are scarce.
     fn by_load(&self, listeners: usize, times: usize) -> usize {
         let times = if self.cx.is_vast() { 2 * WITHIN_SITE } else { times };
-        (self.bytes * listeners * 3 / 2).div_ceil(self.cx.tuning.relay_bytes.max(1).saturating_mul(times))
+        (self.weight * listeners * 3 / 2).div_ceil(self.cx.tuning.relay_bytes.max(1).saturating_mul(times))
     }
 
     fn for_site(
@@ -97,7 +98,11 @@ impl Choice<'_> {
         let wanted = by_load.max(shards).clamp(SITE_RELAYS, MAX_SHARDS);
         let mut seats = seats.to_vec();
         seats.retain(|&seat| !self.collectors.contains(&self.cx.committee[seat].node_key));
-        let mut relays = self.draw(proven, &seats, [fewest, by_load, wanted], rng).concat();
+        let [mut relays, others] = self.draw(proven, &seats, [fewest, by_load, wanted], rng);
+        // A large block could use every seat. It is better that those with a record each send twice as much.
+        if relays.len() < fewest.max(wanted / 2).max(SITE_RELAYS) {
+            relays.extend(others);
+        }
         relays.truncate(wanted);
         (relays.len() >= fewest).then_some(relays)
     }
@@ -217,6 +222,10 @@ mod tests {
     use crate::testing::{Fixture, millis, node};
 
     fn choose(fixture: &mut Fixture, bytes: usize) -> Relays {
+        choose_for(fixture, bytes, bytes)
+    }
+
+    fn choose_for(fixture: &mut Fixture, weight: usize, bytes: usize) -> Relays {
         let Fixture { cx, safety, peers, out, .. } = fixture;
         let quickest = safety.high_qc().quorum.signers().collect();
         Choice {
@@ -225,6 +234,7 @@ mod tests {
             quickest,
             collectors: Vec::new(),
             timeout: millis(400),
+            weight,
             bytes,
             is_backlogged: false,
         }
@@ -269,6 +279,18 @@ mod tests {
     }
 
     #[test]
+    fn a_site_with_a_quarter_of_its_seats_away_still_relays_a_full_block_of_transfers() {
+        let weight = epochal_protocol::limits::MAX_PAYLOAD_BYTES;
+        for seats in [50, 200] {
+            let mut fixture = in_sites(&[seats; 3]);
+            (1..3 * seats as u16).step_by(4).for_each(|seat| fixture.peers.on_disconnected(&node(seat)));
+            let relays = choose_for(&mut fixture, weight, weight * 2 / 3);
+            assert_eq!(relays.sites_abroad(&fixture.cx), 2, "{seats}");
+            assert!(relays.are_enough_for(weight * 2 / 3) && !relays.are_enough_for(weight));
+        }
+    }
+
+    #[test]
     fn the_largest_payload_has_a_valid_coding_although_one_site_has_hundreds_of_seats() {
         let bytes = epochal_protocol::limits::MAX_PAYLOAD_BYTES;
         let shards = choose(&mut in_sites(&[360]), bytes).shards_for(bytes).unwrap();
@@ -283,7 +305,8 @@ mod tests {
         let length = ErasureCoding::shard_len(bytes, relays.shards_for(bytes).unwrap() * 2 / 3);
         let reach = |audience: &Audience| {
             let mut duty = crate::blocks::relay_duty::RelayDuty::default();
-            duty.take(&fixture.cx, &fixture.peers, (node(1), Default::default()), (0, length), audience).len()
+            let to = (Vec::new(), audience);
+            duty.take(&fixture.cx, &fixture.peers, (node(1), Default::default()), (0, length), to)[1].len()
         };
         let reached = reach(&relays.audiences[0].0);
         assert!(reached >= 358, "a shard reaches only {reached} of the relay's 358 listeners");

@@ -33,13 +33,19 @@ impl Shortfall {
 
     /// Returns whether this node has just become short, which its peers must hear. If the view is only renewed, the payloads that
     /// are still `on_their_way` count towards the next.
-    pub fn end_view(&mut self, now: Time, on_their_way: u32) -> bool {
+    ///
+    /// Once the site `is_failing`, leaders serve it with the rest, and no more views leave us short. So any that lately did is then
+    /// enough. The site would otherwise stay just at its threshold, and a leader that counted one seat less would use its relays.
+    pub fn end_view(&mut self, now: Time, on_their_way: u32, is_failing: bool) -> bool {
         let begun = std::mem::replace(&mut self.begun, on_their_way).saturating_sub(on_their_way);
         let completed = std::mem::take(&mut self.completed);
         if begun == 0 || self.is_short(now) {
             return false;
         }
+        // Neighbours whose respites end a little apart must not renew each other's.
+        let joins = is_failing && self.score > 0 && now >= self.is_short_until + RESPITE;
         self.score = match begun.saturating_sub(completed) {
+            _ if joins => LIMIT,
             ..INCOMPLETE => self.score.saturating_sub(1),
             _ => (self.score + SHORT_VIEW).min(LIMIT),
         };
@@ -58,12 +64,12 @@ impl Shortfall {
 mod tests {
     use super::*;
 
-    /// Whether a node is short after these views, in which `s` left two payloads incomplete.
+    /// Whether a node is short after these views, in which `s` left two payloads incomplete, and `f` found its site failing.
     fn is_short_after(shortfall: &mut Shortfall, views: &str, now: Time) -> bool {
         for view in views.chars() {
             let held: &[usize] = if view == 's' { &[1, 1] } else { &[1, 2, 1] };
             held.iter().for_each(|&held| shortfall.on_shard(held, 2));
-            shortfall.end_view(now, 0);
+            shortfall.end_view(now, 0, view == 'f');
         }
         shortfall.is_short(now)
     }
@@ -75,5 +81,13 @@ mod tests {
         assert!(is_short_after(shortfall, "ssss.........", Time(0)));
         assert!(!shortfall.is_short(Time(0) + RESPITE));
         assert!(is_short_after(shortfall, "s", Time(0) + RESPITE));
+    }
+
+    #[test]
+    fn a_node_that_was_lately_left_short_joins_a_failing_site_but_not_straight_after_its_own_respite() {
+        let (shortfall, now) = (&mut Shortfall::default(), Time(0) + RESPITE);
+        assert!(!is_short_after(shortfall, "ff", now));
+        assert!(is_short_after(shortfall, "sf", now));
+        assert!(!is_short_after(shortfall, "f", now + RESPITE));
     }
 }

@@ -1,8 +1,8 @@
-//! What passes between a replica, its executor and the page readers.
+//! What passes between a replica, its executor, the page readers and the hashers.
 
 use epochal_ledger::{
-    ChunkIndex, Damage, DirectoryUpdate, DraftChunk, Execution, FetchedPages, Flush, Flushed, Held, Ledger,
-    Page, PageFetch, PageIndex, TagAnswer,
+    BlockHashing, ChunkIndex, Damage, DirectoryUpdate, DraftChunk, Execution, FetchedPages, Flush, Flushed,
+    Held, Ledger, Page, PageFetch, PageIndex, TagAnswer,
 };
 use epochal_protocol::{AccountId, CommitProof, Entry, Epoch, KeyTag, Payload, Position, Sender, Slot, Time};
 
@@ -119,6 +119,8 @@ pub enum ExecutorInput {
     Command(Command),
     /// From a page reader.
     Fetched(Fetched),
+    /// From a hasher.
+    Hashed(Hashed),
 }
 
 /// What comes out of an executor.
@@ -128,6 +130,29 @@ pub enum ExecutorOutput {
     Report(Report),
     /// Run it on any thread that may wait for a disk, and give the result back as [`ExecutorInput::Fetched`].
     Fetch(Fetch),
+    /// Run it on any thread, and give the result back as [`ExecutorInput::Hashed`].
+    Hash(HashJob),
+}
+
+/// The hashing of a block whose rules have run. It may wait for the jobs before it, and runs any that no thread has begun.
+#[derive(Debug)]
+pub struct HashJob {
+    pub(super) ticket: u64,
+    pub(super) hashing: BlockHashing,
+}
+
+/// Says that a [`HashJob`] has been run.
+#[derive(Debug)]
+pub struct Hashed {
+    pub(super) ticket: u64,
+}
+
+impl HashJob {
+    /// Hashes the block.
+    pub fn run(self) -> Hashed {
+        self.hashing.run();
+        Hashed { ticket: self.ticket }
+    }
 }
 
 /// Pages to read and hash ahead of a block or a query, or to fill the cache.

@@ -2,6 +2,8 @@
 //!
 //! Blocks are executed in the order in which they came, each once its pages have been fetched. Queries wait for their
 //! pages apart, so a read of a cold account delays no block. Every other command takes effect at once.
+//!
+//! This thread runs a block's rules. A large block is then [hashed](HashJob) on another, so that the next one's rules need not wait.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,12 +15,22 @@ use epochal_ledger::{
 use epochal_protocol::state_tree::address_of;
 use epochal_protocol::{Balance, CommitProof, Entry, Epoch, Payload, Request, Sender, Slot, Time};
 
-use super::command::{Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Purpose, Query, Report};
+use super::command::{
+    Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, HashJob, Hashed, Purpose, Query, Report,
+};
 use crate::{CallError, CallId, ChunkRequest, Delivery, Response, Subject};
 
 const FLUSH_PERIOD: Duration = Duration::from_millis(50);
 /// How many fetches fill a cold cache at once.
 const WARMING_FETCHES: usize = 4;
+/// The same in a replay, for which no client waits, and which is several times as fast once the cache is full.
+const WARMING_FETCHES_IN_REPLAY: usize = 32;
+/// How many blocks may have begun and not be finished: one for each of two hashers, and one that waits for them.
+const MAX_UNFINISHED: usize = 3;
+/// A block that wrote fewer records is hashed here, since waking two threads would add too much to its few milliseconds.
+const LARGE_BLOCK_RECORDS: usize = 8192;
+/// The same while other blocks wait for this thread or for a hasher.
+const LARGE_BLOCK_RECORDS_IN_BACKLOG: usize = 512;
 
 /// Executes blocks and serves reads for one replica. Give it each input with [`Self::handle`], and call
 /// [`Self::advance`] until it is no longer [busy](Self::is_busy).
@@ -36,8 +48,10 @@ struct OpenLedger {
     ledger: Box<Ledger>,
     /// What makes the committed ledger final. There is none in the middle of a replay.
     commit_proof: Option<CommitProof>,
-    /// How many blocks have been executed beyond the last commit.
+    /// How many speculative blocks have begun beyond the last commit.
     speculative: usize,
+    /// The blocks that have begun and are not finished, oldest first.
+    unfinished: VecDeque<Unfinished>,
     /// Oldest first. The fetches of the first `planned` have been issued.
     blocks: VecDeque<Waiting<QueuedBlock>>,
     planned: usize,
@@ -46,6 +60,13 @@ struct OpenLedger {
     warming: Option<Waiting<Option<PageIndex>>>,
     /// What the last [`Report::Room`] said.
     room: Option<(bool, usize, u64)>,
+}
+
+struct Unfinished {
+    /// A replayed block has none.
+    serial: Option<u64>,
+    /// The ticket of its job, while that is with a hasher.
+    awaited: Option<u64>,
 }
 
 enum QueuedBlock {
@@ -146,6 +167,10 @@ impl Executor {
         match input {
             ExecutorInput::Command(command) => self.on_command(command),
             ExecutorInput::Fetched(fetched) => self.on_fetched(fetched),
+            ExecutorInput::Hashed(Hashed { ticket }) => {
+                let blocks = self.open.iter_mut().flat_map(|open| &mut open.unfinished);
+                blocks.filter(|block| block.awaited == Some(ticket)).for_each(|block| block.awaited = None);
+            }
         }
     }
 
@@ -160,7 +185,10 @@ impl Executor {
     /// Whether [`Self::advance`] has more to do before the next input.
     pub fn is_busy(&self) -> bool {
         self.has_ready_query()
-            || self.open.as_ref().is_some_and(|open| open.has_ready_block() || open.can_warm())
+            || self
+                .open
+                .as_ref()
+                .is_some_and(|open| open.has_hashed_block() || open.has_ready_block() || open.can_warm())
     }
 
     fn has_ready_query(&self) -> bool {
@@ -169,9 +197,12 @@ impl Executor {
 
     fn take_steps(&mut self, now: Time) -> Result<(), Fatal> {
         if let Some(open) = &mut self.open {
-            // New fetches leave first, so that they run beside the next execution.
-            if !open.plan_fetches(&mut self.out)? {
-                open.execute_next(&mut self.out)?;
+            // Results and new fetches leave first, so that neither waits for the next execution.
+            if !open.plan_fetches(&mut self.out)? && !open.has_hashed_block() {
+                open.begin_next(&mut self.out)?;
+            }
+            if open.has_hashed_block() {
+                open.finish_next(&mut self.out)?;
             }
         }
         // A result that is ready does not wait for a query, but a query is put off only once, so blocks cannot starve it.
@@ -181,7 +212,7 @@ impl Executor {
         }
         let Some(open) = &mut self.open else { return Ok(()) };
         open.write_back(now, &mut self.out);
-        if self.out.outputs.is_empty() {
+        if self.out.outputs.is_empty() || open.is_replaying() {
             open.warm_cache(&mut self.out)?;
         }
         open.report_room(&mut self.out);
@@ -228,7 +259,11 @@ impl Executor {
                 let requests = requests.collect();
                 open.blocks.push_back(self.out.enqueue(QueuedBlock::Certified { entries, requests }));
             }
-            (Command::RollBack { kept }, Some(open)) => open.roll_back_to(kept),
+            (Command::RollBack { kept }, Some(open)) => {
+                if let Err(fatal) = open.roll_back_to(kept, &mut self.out) {
+                    self.fail(fatal);
+                }
+            }
             (Command::Commit { blocks, commit_proof }, Some(open)) => {
                 if let Err(fatal) = open.commit(blocks, commit_proof) {
                     self.fail(fatal);
@@ -306,6 +341,7 @@ impl OpenLedger {
             ledger,
             commit_proof,
             speculative: 0,
+            unfinished: VecDeque::new(),
             blocks: VecDeque::new(),
             planned: 0,
             next_flush: Time(0),
@@ -319,7 +355,16 @@ impl OpenLedger {
     fn has_ready_block(&self) -> bool {
         let Some(block) = self.blocks.front() else { return false };
         let (state, _) = self.ledger.state_at_tip();
-        block.is_ready() && !(matches!(block.work, QueuedBlock::Certified { .. }) && state.is_congested())
+        let is_held_back = matches!(block.work, QueuedBlock::Certified { .. }) && state.is_congested();
+        block.is_ready()
+            && !is_held_back
+            && self.unfinished.len() < MAX_UNFINISHED
+            && !self.ledger.must_finish()
+    }
+
+    /// Whether the oldest unfinished block waits for no other thread.
+    fn has_hashed_block(&self) -> bool {
+        self.unfinished.front().is_some_and(|block| block.awaited.is_none())
     }
 
     /// Has the pages of the queued blocks fetched, as far ahead as there is room for them. Returns whether any are.
@@ -340,41 +385,60 @@ impl OpenLedger {
         Ok(pages > before)
     }
 
-    fn execute_next(&mut self, out: &mut Outputs) -> Result<(), Fatal> {
+    fn begin_next(&mut self, out: &mut Outputs) -> Result<(), Fatal> {
         if !self.has_ready_block() {
             return Ok(());
         }
         let block = self.blocks.pop_front().expect("a block is ready");
         self.planned -= 1;
         self.ledger.state().offer(block.fetched);
-        match block.work {
+        let has_backlog = !self.blocks.is_empty() || !self.unfinished.is_empty();
+        let large = if has_backlog { LARGE_BLOCK_RECORDS_IN_BACKLOG } else { LARGE_BLOCK_RECORDS };
+        let (serial, hashing) = match block.work {
             QueuedBlock::Speculative { serial, epoch, time, payload } => {
-                let execution = self.ledger.execute(epoch, time, payload.requests())?;
                 self.speculative += 1;
-                out.report(Report::Executed(serial, execution, self.ledger.directory_update()?));
+                (Some(serial), self.ledger.begin(epoch, time, payload.requests(), large)?)
             }
             QueuedBlock::Certified { entries, requests } => {
                 assert_eq!(self.speculative, 0, "a replay starts from the committed ledger");
-                let execution = self.ledger.replay(&entries, &requests)?;
-                if execution.entries != entries {
-                    return Err(Fatal::Diverged(entries[0].position));
+                match self.ledger.begin_replay(&entries, &requests, large)? {
+                    (hashing, true) => (None, hashing),
+                    (_, false) => return Err(Fatal::Diverged(entries[0].position)),
                 }
-                let update = self.ledger.directory_update()?;
-                self.ledger.commit()?;
-                self.commit_proof = None;
-                out.report(Report::Replayed(execution, update));
             }
+        };
+        let awaited = hashing.is_some().then_some(block.ticket);
+        out.outputs
+            .extend(hashing.map(|hashing| ExecutorOutput::Hash(HashJob { ticket: block.ticket, hashing })));
+        self.unfinished.push_back(Unfinished { serial, awaited });
+        Ok(())
+    }
+
+    fn finish_next(&mut self, out: &mut Outputs) -> Result<(), Fatal> {
+        let block = self.unfinished.pop_front().expect("a block has begun");
+        let (execution, update) = self.ledger.finish();
+        if let Some(serial) = block.serial {
+            out.report(Report::Executed(serial, execution, update));
+        } else {
+            self.ledger.commit()?;
+            self.commit_proof = None;
+            out.report(Report::Replayed(execution, update));
         }
         Ok(())
     }
 
-    fn roll_back_to(&mut self, kept: usize) {
+    /// Only a finished block can be undone, so this waits for any that is being hashed, or hashes it.
+    fn roll_back_to(&mut self, kept: usize, out: &mut Outputs) -> Result<(), Fatal> {
         self.blocks.truncate(kept.saturating_sub(self.speculative));
         self.planned = self.planned.min(self.blocks.len());
         while self.speculative > kept {
+            while !self.unfinished.is_empty() {
+                self.finish_next(out)?;
+            }
             self.ledger.roll_back();
             self.speculative -= 1;
         }
+        Ok(())
     }
 
     /// After a replay, the certified head may differ from ours in its epoch and time, by way of empty blocks.
@@ -503,18 +567,23 @@ impl OpenLedger {
         }
     }
 
+    fn is_replaying(&self) -> bool {
+        self.blocks.front().is_some_and(|block| matches!(block.work, QueuedBlock::Certified { .. }))
+    }
+
     fn can_warm(&self) -> bool {
         self.warming.as_ref().is_some_and(|warming| !warming.fetched.is_empty() || warming.is_ready())
     }
 
     /// Has the page readers fill the cache of a ledger that has just been opened, and takes in a little at each idle
-    /// turn. Left cold, it would make the next seconds slow for every client.
+    /// turn. Left cold, it would make the next seconds slow for every client. A replay leaves no turn idle, so then it takes in
+    /// all that has come at every turn.
     fn warm_cache(&mut self, out: &mut Outputs) -> Result<(), Fatal> {
+        let (at_once, taken) =
+            if self.is_replaying() { (WARMING_FETCHES_IN_REPLAY, usize::MAX) } else { (WARMING_FETCHES, 1) };
         let (Some(warming), state) = (&mut self.warming, self.ledger.state()) else { return Ok(()) };
-        if let Some(pages) = warming.fetched.pop() {
-            state.warm(pages)?;
-        }
-        while warming.outstanding + warming.fetched.len() < WARMING_FETCHES
+        std::iter::from_fn(|| warming.fetched.pop()).take(taken).try_for_each(|pages| state.warm(pages))?;
+        while warming.outstanding + warming.fetched.len() < at_once
             && let Some(from) = warming.work.take()
             && let Some((fetch, next)) = state.plan_warming(from)
         {

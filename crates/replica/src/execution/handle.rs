@@ -17,7 +17,8 @@ use super::command::{Command, Fatal, Query};
 use super::replay_pace::ReplayPace;
 use crate::bottleneck::Limit;
 use crate::context::Context;
-use crate::outbox::{Outbox, stage};
+use crate::outbox::Outbox;
+use crate::trace::stage;
 use crate::{Milestone, Task, limits};
 
 /// The longest that a node which has just started puts off voting in order to fill its cache.
@@ -193,6 +194,7 @@ impl ExecutorHandle {
             self.last_sent().is_none_or(|last| last.id == header.parent),
             "speculative blocks form one branch"
         );
+        debug_assert!(!self.is_replaying(), "blocks are executed only once a replay has ended");
         self.next_serial += 1;
         self.busy_since.get_or_insert(now);
         self.running.push_back((at, serial));
@@ -214,6 +216,10 @@ impl ExecutorHandle {
         update: DirectoryUpdate,
         out: &mut Outbox,
     ) -> Option<&(BlockRef, Execution)> {
+        debug_assert!(
+            self.running.front().is_none_or(|(_, awaited)| serial <= *awaited),
+            "results come in order"
+        );
         let (at, _) = self.running.pop_front_if(|(_, awaited)| *awaited == serial)?;
         if closes_epoch(&execution) {
             out.reached(Milestone::CloseProposed);
@@ -253,6 +259,11 @@ impl ExecutorHandle {
                 executions.push((Some(at.id), execution));
             }
         }
+        debug_assert_eq!(
+            commit_proof.ledger_head(),
+            Some(&self.head()),
+            "the proof is of the committed ledger"
+        );
         stage("committed", height);
         (self.commit_proof, self.committed_at) = (Some(commit_proof.clone()), now);
         out.command(Command::Commit { blocks, commit_proof: commit_proof.clone() });
@@ -366,6 +377,7 @@ impl ExecutorHandle {
     /// Every commit that the executor had made must have been given to the log.
     pub fn poll(&mut self, out: &mut Outbox) {
         if let Some(flush) = self.flush.take() {
+            debug_assert!(flush.as_of <= self.position(), "a flush holds only what the log was given");
             out.store_when_synced(flush.as_of, Task::Flush(flush));
         }
         let misses = self.directory.take_misses();

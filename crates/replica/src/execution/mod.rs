@@ -4,10 +4,10 @@
 //! [`Command`]s and receives [`Report`]s, each in order, and keeps what it knows of the ledger in an [`ExecutorHandle`].
 //!
 //! ```text
-//!                        execute, commit, roll back, replay, read                page fetches
-//!   Replica's handle  ─────────────────────────────────────────────▶  Executor  ──────────────▶  page readers
-//!                     ◀─────────────────────────────────────────────            ◀──────────────
-//!                        executions, proofs, flushes                             hashed pages
+//!                        execute, commit, roll back, replay, read                page fetches, jobs
+//!   Replica's handle  ─────────────────────────────────────────────▶  Executor  ─────────────────────▶  page readers,
+//!                     ◀─────────────────────────────────────────────            ◀─────────────────────  hashers
+//!                        executions, proofs, flushes                             hashed pages and blocks
 //! ```
 
 mod command;
@@ -19,7 +19,9 @@ mod replay_pace;
 #[cfg(test)]
 mod tests;
 
-pub use command::{Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Report, Subject};
+pub use command::{
+    Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, HashJob, Hashed, Query, Report, Subject,
+};
 pub use executor::Executor;
 pub(crate) use handle::ExecutorHandle;
 pub(crate) use lag::Lag;

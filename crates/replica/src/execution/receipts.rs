@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use epochal_ledger::Execution;
 use epochal_protocol::log_tree::{NewNodes, RangeProof};
-use epochal_protocol::{CommitProof, Entry, LedgerHead, Receipt, RequestId};
+use epochal_protocol::{CommitProof, Entry, LedgerHead, Receipt};
 
 use crate::{CallId, Reply, Response};
 
@@ -22,25 +22,16 @@ pub struct Receipts {
 }
 
 impl Receipts {
-    /// Finds the calls that wait on these entries, if any do. The proof is the one that committed the last of them.
-    pub(crate) fn gather<'a, C: Iterator<Item = CallId>>(
-        executions: impl Iterator<Item = &'a Execution> + Clone,
+    /// Takes calls and the entry of each, which are among those of the `executions`. The proof is the one that committed the last
+    /// of those.
+    pub(crate) fn new<'a>(
+        calls: Vec<CallId>,
+        entries: Vec<Entry>,
+        executions: impl Iterator<Item = &'a Execution>,
         commit_proof: &CommitProof,
-        mut waiting_on: impl FnMut(RequestId) -> C,
-    ) -> Option<Self> {
-        let (mut calls, mut entries) = (Vec::new(), Vec::new());
-        for entry in executions.clone().flat_map(|execution| execution.entries.iter()) {
-            let Some((request, _)) = entry.request() else { continue };
-            for call_id in waiting_on(request.id()) {
-                calls.push(call_id);
-                entries.push(entry.clone());
-            }
-        }
-        if calls.is_empty() {
-            return None;
-        }
+    ) -> Self {
         let new_nodes = executions.map(|execution| execution.new_nodes.clone()).collect();
-        Some(Self { calls, entries, new_nodes, commit_proof: commit_proof.clone() })
+        Self { calls, entries, new_nodes, commit_proof: commit_proof.clone() }
     }
 
     /// The calls, in the order of the log.

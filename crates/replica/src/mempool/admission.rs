@@ -6,6 +6,7 @@
 //! shell bounds their number, by the credit that is announced here.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hint::black_box;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -13,14 +14,14 @@ use epochal_flow::Bypass;
 use epochal_protocol::{Entry, Position, Request, RequestId, Time, Verified};
 
 use super::forward::Forward;
-use super::pool::{OVERDUE, Pool};
+use super::pool::{OVERDUE, Pool, WARMED};
 use super::window::{Placed, Window};
 use crate::bottleneck::Limit;
 use crate::call::ByConnection;
 use crate::job::{Checker, Work};
 use crate::limits::fraction;
 use crate::outbox::Outbox;
-use crate::{Action, CallId, ConnectionId, Credit, Submissions, limits};
+use crate::{Action, CallId, ConnectionId, Credit, Submissions, limits, trace};
 
 /// The time between two searches for requests that are overdue.
 const REVIEW_PERIOD: Duration = fraction(OVERDUE, 1, 3);
@@ -112,7 +113,13 @@ impl Mempool {
         mut eligible: impl FnMut(&Request) -> bool,
         mut otherwise: impl FnMut(CallId, &Request),
     ) -> usize {
+        trace::requests("admitted", None, batch.calls.iter().map(|(_, request)| request));
         let (given, connection, mut joined) = (batch.calls.len(), batch.connection, 0);
+        for calls in batch.calls.chunks(WARMED) {
+            self.pool.warm(calls.iter().map(|(_, request)| request));
+            // The API's thread wrote these bytes, so they are not in this one's cache either.
+            calls.iter().for_each(|(_, request)| _ = black_box(request.key().0[0]));
+        }
         batch.calls.retain(|(call_id, request)| {
             if !eligible(request) {
                 otherwise(*call_id, request);
@@ -206,6 +213,22 @@ impl Mempool {
         self.pool.remove(id)
     }
 
+    /// Lets go of the requests that have these entries, and gives each call that waited on one to `answer`.
+    pub fn on_committed(&mut self, entries: &[Entry], mut answer: impl FnMut(CallId, &Entry)) {
+        for entries in entries.chunks(WARMED) {
+            let requests = entries.iter().filter_map(|entry| Some((entry.request()?.0, entry)));
+            self.pool.warm(requests.clone().map(|(request, _)| request));
+            for (request, entry) in requests {
+                self.pool.remove(request.id()).for_each(|call_id| answer(call_id, entry));
+            }
+        }
+    }
+
+    /// Whether any request with this id is held.
+    pub fn has(&self, id: RequestId) -> bool {
+        self.pool.has(id)
+    }
+
     /// Has everything sent again that went to a leader which will make no more blocks.
     pub fn requeue_forwarded(&mut self) {
         self.pool.requeue_sent();
@@ -213,9 +236,13 @@ impl Mempool {
 
     /// Now and then, finds the requests that should be in a block by now, and has those that seem lost sent again. They can
     /// be judged only if the ledger `is_live`, and one that has a `lag` sees them that much later.
+    ///
+    /// Copies of what only waits its turn would fill the queue of a leader that stays, until it placed little else. So while requests
+    /// `may_queue` there, they first get the time that takes.
     pub fn poll_overdue(
         &mut self,
         now: Time,
+        may_queue: bool,
         lag: Duration,
         is_live: bool,
         out: &mut Outbox,
@@ -229,7 +256,8 @@ impl Mempool {
         }
         let seen_until = Time(now.0.saturating_sub(lag.as_micros() as u64));
         self.pool.fill_list(seen_until);
-        self.pool.review(seen_until, std::mem::take(&mut self.reviews_all))
+        let rate = if may_queue { self.rate_of_queue(now) } else { None };
+        self.pool.review(seen_until, std::mem::take(&mut self.reviews_all), rate)
     }
 
     /// The few requests that every validator should keep, since they are long overdue.
@@ -268,6 +296,7 @@ impl Mempool {
                 self.is_window_full = self.pool.has_queued();
                 return messages;
             }
+            trace::requests("forwarded", None, &batch);
             messages.push(Forward { requests: batch, light });
         }
     }

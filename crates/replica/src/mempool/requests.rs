@@ -25,6 +25,7 @@ use crate::job::{Checker, Work};
 use crate::ordering::Supply;
 use crate::outbox::Outbox;
 use crate::peers::{Flow, FlowKey};
+use crate::trace;
 use crate::{Action, CallError, CallId, ConnectionId, Message, Submissions};
 
 /// So many requests take a tenth of a millisecond to encode, which is less than they might wait for a worker.
@@ -167,11 +168,15 @@ impl Requests {
                 refusals.push(Refusal::Bad(call_id, CallError::BadSignature));
                 continue;
             };
-            // A resend may have been committed while its signature was being checked.
+            // A resend may have been committed while its signature was being checked. Or the sender's key may have changed, and
+            // this request must not displace one under the new key. Any other change is found by the review.
+            let id = request.id();
             if position != judged_at
+                && (self.mempool.has(id)
+                    || executor.as_mut().and_then(|it| it.directory().is_used(id)) == Some(true))
                 && let Some(skip) = why_skipped(&mut executor, &request)
             {
-                refusals.push(Refusal::Skipped { call_id, connection, id: request.id(), skip });
+                refusals.push(Refusal::Skipped { call_id, connection, id, skip });
             } else {
                 self.mempool.hold(call, request);
             }
@@ -183,13 +188,14 @@ impl Requests {
     pub fn review(
         &mut self,
         now: Time,
+        may_queue: bool,
         lag: Duration,
         is_live: bool,
         mut executor: Option<&mut ExecutorHandle>,
         out: &mut Outbox,
     ) -> Vec<Refusal> {
         let mut refusals = Vec::new();
-        for request in self.mempool.poll_overdue(now, lag, is_live, out) {
+        for request in self.mempool.poll_overdue(now, may_queue, lag, is_live, out) {
             let Some(skip) = why_skipped(&mut executor, &request) else {
                 continue;
             };
@@ -405,10 +411,24 @@ impl Requests {
         commit_proof: &CommitProof,
         out: &mut Outbox,
     ) {
-        let executions = executions.iter().map(|(_, execution)| execution);
-        if !self.mempool.is_empty()
-            && let Some(receipts) = Receipts::gather(executions, commit_proof, |id| self.mempool.remove(id))
-        {
+        if self.mempool.is_empty() {
+            return;
+        }
+        let (executions, mut calls, mut entries) =
+            (executions.iter().map(|(_, it)| it), Vec::new(), Vec::new());
+        for execution in executions.clone() {
+            self.mempool.on_committed(&execution.entries, |call_id, entry| {
+                calls.push(call_id);
+                entries.push(entry.clone());
+            });
+        }
+        if !calls.is_empty() {
+            let receipts = Receipts::new(calls, entries, executions, commit_proof);
+            trace::requests(
+                "answered",
+                None,
+                receipts.entries().iter().filter_map(|it| Some(it.request()?.0)),
+            );
             out.push(Action::Receipts(receipts));
         }
     }

@@ -27,14 +27,21 @@ const FLOOR: usize = 512;
 const TARGET_DELAY: Duration = Duration::from_millis(300);
 /// A backlog that lasts this long is a standing queue, and not a burst (CoDel's interval, RFC 8289).
 const STANDING: Duration = Duration::from_secs(1);
+/// A wait in which none of a backlog is placed counts for at most one part in so many of the horizon.
+const STALL_PARTS: u32 = 3;
 
-/// Owns the record of recent blocks. It moves only when a block is executed, so a stall changes nothing.
+/// Owns the record of recent blocks.
+///
+/// A leader that fails or censors says nothing of what the next will take, so the record leaves stalls out. A busy node would
+/// otherwise begin at the floor after each, just when it has most to send. See journal 3220.
 #[derive(Debug, Default)]
 pub(super) struct Window {
     /// The blocks within the horizon, oldest first.
     blocks: VecDeque<(Time, Placed)>,
     placed: Placed,
     horizon: Duration,
+    /// When a block last held any of our requests, or left few waiting.
+    served_at: Time,
     /// Since when more has been waiting than was placed in a horizon.
     backlogged_since: Option<Time>,
     is_standing: bool,
@@ -53,21 +60,37 @@ pub(crate) struct Placed {
 impl Window {
     /// A block has been executed, and `unplaced` is still waiting here or with the leader.
     pub fn on_block(&mut self, now: Time, block: Placed, unplaced: usize, qc_latency: Duration) {
-        let horizon = 2 * qc_latency + TARGET_DELAY;
-        self.blocks.push_back((now, block));
-        self.placed.own += block.own;
-        self.placed.total += block.total;
-        while let Some((_, old)) = self.blocks.pop_front_if(|(executed, _)| *executed + horizon < now) {
-            self.placed.own -= old.own;
-            self.placed.total -= old.total;
-        }
-        self.horizon = horizon;
+        self.horizon = 2 * qc_latency + TARGET_DELAY;
+        self.record(now, block, unplaced > FLOOR / 2);
         let is_backlogged = unplaced > self.placed.own.max(FLOOR / 2);
         if !is_backlogged {
             self.base_latency = Some(qc_latency);
         }
         self.backlogged_since = is_backlogged.then(|| self.backlogged_since.unwrap_or(now));
         self.is_standing = self.backlogged_since.is_some_and(|since| since + STANDING <= now);
+    }
+
+    /// Adds a block to the record, unless it is part of a stall. There is one only while much of ours `waits`.
+    ///
+    /// A window at its floor has nothing to lose. And on a starved network, where every block is late, the record must stay true.
+    fn record(&mut self, now: Time, block: Placed, waits: bool) {
+        let stall = (now - self.served_at).saturating_sub(self.horizon / STALL_PARTS);
+        if waits && !stall.is_zero() && self.placed.own > FLOOR {
+            if block.own == 0 {
+                return;
+            }
+            self.blocks.iter_mut().for_each(|(executed, _)| *executed = now.min(*executed + stall));
+        }
+        if block.own > 0 || !waits {
+            self.served_at = now;
+        }
+        self.blocks.push_back((now, block));
+        self.placed.own += block.own;
+        self.placed.total += block.total;
+        while let Some((_, old)) = self.blocks.pop_front_if(|(executed, _)| *executed + self.horizon < now) {
+            self.placed.own -= old.own;
+            self.placed.total -= old.total;
+        }
     }
 
     /// The window. `scale` is how far blocks have shrunk since views failed. Recent blocks then say little of what the
@@ -135,6 +158,20 @@ mod tests {
         let (mut window, block) = (Window::default(), Placed { own: BUDGET, total: BUDGET });
         assert_eq!(after(&mut window, 1, block, 100 * BUDGET), 2 * BUDGET);
         assert_eq!(after(&mut window, 15, block, 100 * BUDGET), 6 * BUDGET);
+    }
+
+    #[test]
+    fn a_stall_costs_little_of_the_window_whether_others_requests_are_placed_in_it_or_none_are() {
+        for blocks_of_others in [0, 20] {
+            let (mut window, block) = (Window::default(), Placed { own: 300, total: 3000 });
+            assert_eq!(after(&mut window, 20, block, 50_000), 6 * 300);
+            let began = window.served_at;
+            for nth in 1..=blocks_of_others {
+                window.on_block(began + nth * QC_LATENCY, Placed { own: 0, total: 20 }, 50_000, QC_LATENCY);
+            }
+            window.on_block(began + 21 * QC_LATENCY, block, 50_000, QC_LATENCY);
+            assert_eq!(window.size(SEATS, |full| full), 5 * 300);
+        }
     }
 
     #[test]

@@ -157,7 +157,7 @@ impl Lull {
     fn may_rest(&self, safety: &Safety, tree: &BlockTree) -> bool {
         let mut uncommitted = tree.ancestry(tree.head()).take_while(|node| node.at != tree.root());
         let certified = safety.high_qc().vote_data.block;
-        !safety.has_timed_out()
+        (self.is_staying || !safety.has_timed_out())
             && (tree.head() == certified || tree.descends(tree.head(), certified))
             && (self.is_staying || self.committed_at < self.view_began + LONGEST_LULL)
             && uncommitted.all(|node| node.header().payload_len == 0)

@@ -3,6 +3,7 @@
 
 mod carryover;
 mod collector;
+mod complaints;
 mod evidence;
 mod leader_updates;
 mod lull;

@@ -3,6 +3,7 @@
 //! The [`Orderer`] knows nothing of where requests come from. A leader is told its [`Supply`], and is handed the
 //! requests for each block that it [opens](Next::Open). What the rest of the node must hear of comes out as [`Outcome`]s.
 
+mod relaying;
 mod resting;
 mod staying;
 mod vast;
@@ -34,7 +35,7 @@ use super::unverified::Unverified;
 use super::view_budget::ViewBudget;
 use super::voter::{Voter, commits_entries};
 use crate::blocks::{
-    self, BlockBody, BlockBuilder, BlockFetcher, Choice, HeldBlocks, PendingBlocks, RelayDuty, Relays, Shard,
+    self, BlockBody, BlockBuilder, BlockFetcher, Dealer, HeldBlocks, PendingBlocks, RelayDuty, Shard,
     Shortfall, Slot, Verdict,
 };
 use crate::bottleneck::Limit;
@@ -43,8 +44,9 @@ use crate::execution::{ExecutorHandle, Fatal};
 use crate::job::Work;
 use crate::limits::{CARRIED_BYTES, CARRIED_SPAN};
 use crate::mempool::Leader;
-use crate::outbox::{Outbox, stage};
+use crate::outbox::Outbox;
 use crate::peers::{Peers, Suspicion};
+use crate::trace::stage;
 use crate::{Message, Milestone, ObjectionStatus};
 
 /// What the orderer borrows for one call, and the outcomes of that call.
@@ -109,6 +111,7 @@ pub(crate) struct Orderer {
 struct EpochState {
     tree: BlockTree,
     pending: PendingBlocks,
+    dealer: Dealer,
     relay_duty: RelayDuty,
     /// The next leader's shards, to be relayed when its view begins.
     early_shards: Vec<Shard>,
@@ -143,6 +146,7 @@ impl EpochState {
         Self {
             tree,
             pending: PendingBlocks::default(),
+            dealer: Dealer::default(),
             relay_duty: RelayDuty::default(),
             early_shards: Vec::new(),
             fetcher: BlockFetcher::default(),
@@ -281,19 +285,6 @@ impl Orderer {
         self.builder.build(view, requests, relays, env.cx.now, env.pacemaker.timing().pace(env.cx), env.out)
     }
 
-    /// The relays for a payload of this weight.
-    fn relays_for(env: &mut Env, bytes: usize, is_backlogged: bool) -> Relays {
-        let Env { cx, safety, pacemaker, peers, out, .. } = env;
-        let timeout = pacemaker.peer_timeout(cx);
-        let quickest = match safety.view_certificate() {
-            ViewCertificate::Tc(tc) if safety.high_qc().vote_data.view <= tc.view => tc.signers().collect(),
-            _ => safety.high_qc().quorum.signers().collect(),
-        };
-        let collectors =
-            routes::summing_collectors(cx, peers, Rank { view: safety.view(), ..safety.high_qc().rank() });
-        Choice { cx, peers, quickest, collectors, timeout, bytes, is_backlogged }.relays(&mut out.rng)
-    }
-
     pub fn on_built(&mut self, ticket: u64, body: BlockBody) {
         self.builder.on_built(ticket, body);
     }
@@ -349,47 +340,6 @@ impl Orderer {
         }
         self.pass_on(env, from, &block.proposal.header);
         Ok(())
-    }
-
-    pub fn on_shard(&mut self, env: &mut Env, from: PublicKey, shard: Shard) -> Result<(), Invalid> {
-        let at = shard.proposal.header.reference();
-        let is_relayed = from != env.cx.leader(shard.proposal.header.view);
-        if self.on_header(env, at, &shard.proposal)?
-            && self.epoch.pending.on_shard(at, &shard, is_relayed, env.cx.now)?
-        {
-            if let Some((held, needed)) = self.epoch.pending.gathered(at) {
-                self.shortfall.on_shard(held, needed);
-            }
-            if is_relayed {
-                env.peers.on_relayed(&from, env.cx.now);
-            } else {
-                self.keep_if_early(env, &shard);
-            }
-        }
-        if is_relayed { Ok(()) } else { self.relay(env, from, at, shard) }
-    }
-
-    /// Passes on a shard that has come `from` its block's leader.
-    fn relay(&mut self, env: &mut Env, from: PublicKey, at: BlockRef, shard: Shard) -> Result<(), Invalid> {
-        let EpochState { pending, tree, relay_duty, .. } = &mut self.epoch;
-        if let Some(shard) = pending.to_relay(at, shard, env.safety.view(), tree)? {
-            let (block, piece) = ((from, shard.proposal.header.rank()), (shard.index, shard.bytes.len()));
-            let to = relay_duty.take(env.cx, env.peers, block, piece, &shard.audience);
-            env.out.send_all(to, Message::Shard(shard));
-        }
-        Ok(())
-    }
-
-    /// Tells the leader of `view` how well our site's relays have served us. So many payloads are still `on_their_way`.
-    fn report_on_relays(&mut self, env: &mut Env, view: View, on_their_way: u32) {
-        let cx = env.cx;
-        if self.shortfall.end_view(cx.now, on_their_way) && cx.site.is_some() {
-            env.outcomes.push(Outcome::ShortOfShards);
-        }
-        let (next, seats) = (cx.leader(view), env.peers.relays_seen(cx));
-        if env.safety.seat().is_some() && !seats.is_empty() {
-            env.out.send(next, Message::Relayers { epoch: cx.epoch(), seats });
-        }
     }
 
     /// Admits a header if its block is of use, and returns whether the block is now pending.
@@ -457,10 +407,11 @@ impl Orderer {
 
     /// Moves pending blocks into the tree, if the executor `has_room` for them and the log has too.
     pub fn assemble_blocks(&mut self, env: &mut Env, has_room: bool) {
-        let EpochState { pending, tree, .. } = &mut self.epoch;
+        let EpochState { pending, tree, dealer, .. } = &mut self.epoch;
         pending.prune(tree.root().height);
+        dealer.prune(env.safety);
         if has_room && !env.out.is_log_congested() {
-            pending.assemble(env.cx, env.safety, tree, env.out);
+            pending.assemble(env.safety, tree, env.out);
         }
     }
 
@@ -691,7 +642,7 @@ impl Orderer {
         self.budget.on_view();
         if env.cx.leads(view) && self.declines_to_lead(env.pacemaker) && !self.has_resigned {
             tracing::warn!(
-                "this node's votes keep coming too late to count, so it sits out its turn as leader"
+                "this node is slower than a quorum of the others, so it sits out its turn as leader"
             );
         }
         env.outcomes.extend(send_new_view(env.cx, env.safety, env.peers, env.out).map(Outcome::MayLackView));
@@ -855,7 +806,6 @@ impl Orderer {
                 env.pacemaker.on_stepped_down(env.cx, node.header().view);
             }
         }
-        env.safety.observe_commit(tree, commit.block);
         tree.commit(commit.block, commit.ledger_head);
         voter.on_committed(commit.block.height);
         lull.on_commit(now);
@@ -931,7 +881,9 @@ impl Orderer {
 
     /// A term that has begun is always ended in good order.
     fn declines_to_lead(&self, pacemaker: &Pacemaker) -> bool {
-        !self.epoch.proposer.has_term() && (self.has_resigned || pacemaker.timing().should_sit_out())
+        let timing = pacemaker.timing();
+        !self.epoch.proposer.has_term()
+            && (self.has_resigned || timing.should_sit_out() || timing.is_sluggish())
     }
 
     /// Whether blocks of this view carry requests, and are not certified.

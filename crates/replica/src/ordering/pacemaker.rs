@@ -11,15 +11,16 @@ use epochal_protocol::{
 };
 
 use super::collector::Source;
+use super::complaints::Complaints;
 use super::stay::Stay;
-use super::timing::{Recorder, Timing};
+use super::timing::{Recorder, Speed, Timing};
 use super::view_timer::{Expiry, ViewTimer};
 use super::watch::{Seen, Watch};
-use crate::Grievance;
 use crate::context::Context;
 use crate::mempool::Placed;
 use crate::outbox::Outbox;
 use crate::peers::{Peers, Suspicion};
+use crate::{Condition, Grievance};
 
 /// Owns the present view's timer, and the measurements from which its length follows.
 pub(crate) struct Pacemaker {
@@ -39,15 +40,16 @@ impl Pacemaker {
         self.timing.on_delay(due, now);
     }
 
-    /// A step that a vote waits for has ended: a check, an execution or a write.
+    /// A worker or the executor has ended a step that a vote waits for.
     pub fn on_step(&mut self, began: Time, now: Time) {
         self.timing.on_step(began, now);
+        self.timing.on_computed(now - began, now);
     }
 
     /// Signatures that were handed to a recorder when this `began` are on its disk.
     pub fn on_recorded(&mut self, recorder: Recorder, began: Time, now: Time) {
         self.on_delay(began, now);
-        self.on_step(began, now);
+        self.timing.on_step(began, now);
         self.timing.on_recorded(recorder, now - began);
     }
 
@@ -58,7 +60,7 @@ impl Pacemaker {
 
     /// A block's check has ended, having `waited` for a worker.
     pub fn on_block_checked(&mut self, began: Time, waited: Duration, now: Time) {
-        self.timing.on_step(began, now);
+        self.on_step(began, now);
         self.timing.on_block_checked(now - began, waited, now);
     }
 
@@ -78,6 +80,17 @@ impl Pacemaker {
     /// Takes in what a round of pings has shown.
     pub fn measure(&mut self, cx: &Context, peers: &Peers) {
         self.timing.measure_quorum(cx, peers, self.view_timer.clock_allowance());
+        self.timing.compare_steps(self.view_timer.complaints.quorum_step(cx));
+    }
+
+    /// A pong has come, after so much `queueing` at either end.
+    pub fn on_pong(&mut self, queueing: Duration, now: Time) {
+        self.view_timer.complaints.on_pong(queueing, now);
+    }
+
+    /// A peer has said how it is faring in `view`.
+    pub fn on_condition(&mut self, cx: &Context, from: &PublicKey, view: View, condition: Condition) {
+        self.view_timer.complaints.on_condition(cx, from, view, condition);
     }
 }
 
@@ -91,9 +104,9 @@ impl Pacemaker {
         }
     }
 
-    /// A block that held this much has been executed.
-    pub fn on_placed(&mut self, block: Placed) {
-        self.watch.on_placed(block);
+    /// A block that held this much has been executed. What was `skipped` counts as others' requests, since it keeps nodes as busy.
+    pub fn on_placed(&mut self, block: Placed, skipped: usize) {
+        self.watch.on_placed(Placed { total: block.total + skipped, ..block });
     }
 
     /// The leader has served everyone for another span, and stays.
@@ -196,30 +209,78 @@ impl Pacemaker {
         self.view_timer.poll(cx, &self.timing, leader, out)
     }
 
-    /// What this node has against the leader, which is at this `distance`.
+    /// Complains of whatever this node has against the leader, and returns a grievance once it is worth an objection.
     pub(super) fn poll_grievance(
         &mut self,
         cx: &Context,
         seen: Seen,
-        distance: Duration,
+        peers: &Peers,
         out: &mut Outbox,
     ) -> Option<Grievance> {
         let Self { view_timer, timing, watch } = self;
+        let (view, has_timed_out) = (view_timer.view(), view_timer.has_timed_out());
+        let distance = if cx.leads(view) { Duration::ZERO } else { peers.distance(&cx.leader(view)) };
         let allowed = view_timer.allowed(cx, timing, distance);
+        // A node that is sent more than it can execute finds everything late, whoever leads. But it can still tell that the blocks leave
+        // its requests out, once it has got to them. While its lag grows, that can take twice as long as it has measured.
+        let is_swamped = watch.is_saturated() && seen.lag >= allowed.committing;
+        let lag = if is_swamped { 2 * seen.lag } else { seen.lag } + 2 * timing.qc_latency();
+        let is_quorum_saturated = view_timer.complaints.is_quorum_saturated(cx);
+        let found = watch.poll(cx, Seen { lag, is_quorum_saturated, ..seen }, allowed, out);
+        let is_left_out = has_timed_out && view_timer.poll_left_out(cx, timing, out);
+        let is_stalled = view_timer.take_stall(cx, timing, out);
+        let stall = is_stalled.then_some(Grievance::Silence);
+        let fault = found.filter(|found| !found.is_seen_by_all()).or(stall).or(found);
+        // A view that this node has just given up is probably about to end.
+        let fault = fault.filter(|_| is_left_out || !has_timed_out);
+        let is_lasting = view_timer.complaints.poll_lasting(cx.now, fault.and(found).is_some(), out);
+
+        let own = Condition {
+            complains: is_lasting || is_stalled || view_timer.is_pong_late(cx, timing, peers),
+            is_saturated: seen.is_ready && watch.is_saturated(),
+            step_us: timing.mean_step().as_micros().try_into().unwrap_or(u32::MAX),
+        };
+        view_timer.complaints.tell(cx, view, own, watch.is_loaded(), peers, out);
+        let may_be_alone = fault.is_some_and(|it| match is_swamped {
+            true => watch.is_passed_over(),
+            false => !it.is_seen_by_all() || !Complaints::are_exchanged(cx),
+        });
+        let is_spent = view_timer.complaints.poll_patience(cx, view, may_be_alone, peers, out);
+        if is_spent {
+            return fault;
+        }
+        // A stall that is seconded leads to a timeout instead.
+        if is_lasting && view_timer.is_seconded(cx) {
+            return found;
+        }
         // A node that cannot keep up would only time out again in the next view.
         let could_vote = seen.is_ready && seen.lag < allowed.committing;
-        let lag = seen.lag + 2 * timing.qc_latency();
-        let found = watch.poll(cx, Seen { lag, ..seen }, allowed, out);
-        if view_timer.has_timed_out() {
-            let is_due = view_timer.poll_left_out(cx, timing, out);
-            return found.or(could_vote.then_some(Grievance::TimedOut)).filter(|_| is_due);
+        // In a large committee only the leader hears every timeout.
+        let has_word =
+            could_vote && if has_timed_out { is_left_out } else { cx.is_large() && cx.leads(view) };
+        if has_word && view_timer.misses_many(cx) {
+            return Some(Grievance::TimedOut);
         }
-        let found = found.or((seen.is_barred && could_vote).then_some(Grievance::MissedBlocks));
-        found.or(view_timer.poll_outstayed(cx, timing, out).then_some(Grievance::TermOver))
+        view_timer.poll_outstayed(cx, timing, out).then_some(Grievance::TermOver)
+    }
+
+    /// Whether this node, which leads, knows that another would do better.
+    pub(super) fn should_give_way(&self, cx: &Context) -> bool {
+        let is_slow = match self.timing.speed() {
+            Speed::Crawling => true,
+            Speed::Sluggish => self.view_timer.is_seconded(cx),
+            Speed::Fit => false,
+        };
+        is_slow || self.timing.should_sit_out()
     }
 
     pub(super) fn stay(&self) -> &Stay {
         &self.view_timer.stay
+    }
+
+    /// Whether the leader stays, and the load explains how long this node's requests have waited for it.
+    pub fn is_wait_explained(&self, cx: &Context) -> bool {
+        !cx.full_term.is_zero() && !self.watch.is_unserved()
     }
 
     /// The share of the time for which a leader must keep this node busy while its requests queue.

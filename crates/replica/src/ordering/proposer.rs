@@ -15,8 +15,9 @@ use super::{routes, slew};
 use crate::blocks::{BlockBody, Parcel, Shards, is_long_stall};
 use crate::bottleneck::Limit;
 use crate::context::Context;
-use crate::outbox::{Outbox, stage};
+use crate::outbox::Outbox;
 use crate::peers::{MAX_ROUND_TRIP, Peers};
+use crate::trace::{self, stage};
 use crate::{Confirm, Message};
 
 /// Beside checking a block of this many bytes, one more pairing is little, however scarce processors are.
@@ -69,9 +70,9 @@ struct Term {
     placed: usize,
     bytes: usize,
     budget: TermBudget,
-    /// The bytes that were committed while nobody objected, which add to the budget.
+    /// The committed bytes that add to the budget.
     earned: usize,
-    /// Whether nobody has objected yet. A term that has spent its budget then waits for more, and does not end.
+    /// Whether it still earns more. A term that has spent its budget then waits for more, and does not end.
     stays: bool,
     /// Whether we have yet to see if the term is leaving a backlog.
     is_unjudged: bool,
@@ -196,8 +197,10 @@ impl Term {
         match cx.tuning.confirm {
             Confirm::Never => false,
             Confirm::Ending => is_ending,
-            // Confirmations double the work of its collectors, which every round waits for.
-            Confirm::Gainful if cx.is_vast() => is_ending,
+            // Confirmations double the work of its collectors, so they stop once rounds queue for long enough to slow the pace.
+            Confirm::Gainful if cx.is_vast() => {
+                is_ending || (bytes > 0 && timing.pace(cx) <= timing.beat(cx))
+            }
             Confirm::Gainful => is_ending || is_large || (!is_backlogged && timing.favours_confirming(cx)),
             Confirm::Always => true,
         }
@@ -266,12 +269,12 @@ impl Proposer {
         }
     }
 
-    /// Whether the term was last [known](Self::follow) to have no objection.
+    /// Whether the term was last [known](Self::follow) to be earning more budget.
     pub fn stays(&self) -> bool {
         self.term.as_ref().is_some_and(|term| term.stays)
     }
 
-    /// The term `ends` then at the latest. So many of its bytes have been committed and have `earned` more, unless somebody has objected.
+    /// The term `ends` then at the latest. So many of its bytes have been committed and have `earned` more, unless objections have stopped that.
     pub fn follow(&mut self, now: Time, ends: Time, earned: Option<usize>) {
         if let Some(term) = &mut self.term {
             (term.earned, term.stays) = (term.earned.max(earned.unwrap_or(0)), earned.is_some());
@@ -373,12 +376,13 @@ impl Proposer {
     /// What the next block is waiting for, if a term has begun.
     pub fn limit(&self, cx: &Context, safety: &Safety, timing: &Timing, supply: Supply) -> Option<Limit> {
         let term = self.term.as_ref()?;
+        let is_early = term.proposed_at.is_some_and(|at| cx.now < at + timing.pace(cx));
         let reasons = [
             (term.is_full(), Limit::ViewBudget),
             (term.is_over, Limit::LeaderChange),
             (!term.has_room_to_sign(), Limit::Proposing),
             (self.next_due(cx, safety, timing, supply).is_none(), Limit::BlocksInFlight),
-            (supply.has_ready, Limit::Pace),
+            (supply.has_ready || (supply.is_checking && is_early), Limit::Pace),
             (supply.is_checking, Limit::LeaderChecks),
         ];
         Some(reasons.into_iter().find(|(applies, _)| *applies).map_or(Limit::Requests, |(_, limit)| limit))
@@ -428,6 +432,7 @@ impl Proposer {
             coding: body.shards.as_ref().map(Shards::coding),
         };
         stage("proposed", header.height);
+        trace::requests("placed", Some(header.height), body.payload.requests());
         if has_own_qc {
             term.justified = high_qc.vote_data.block.height;
             term.awaited.retain(|&height| height > term.justified);

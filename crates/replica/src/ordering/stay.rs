@@ -25,8 +25,16 @@ use crate::{Grievance, Message};
 /// What a leader is sure of against fewer than a blocking set. A liar that objects to everyone then brings a bad leader less often,
 /// and a censor of a few banks holds them this long.
 pub(super) const TENURE: Duration = Duration::from_secs(2);
+/// Every seat is a source of false alarms, so each is more patient in a larger committee.
+const PATIENCE_PER_SEAT: Duration = Duration::from_millis(60);
+const MOST_PATIENCE: Duration = Duration::from_secs(1);
 /// The seats of a vast committee object in turn, this far apart, and only until they have heard another.
 const TURN_PER_SEAT: Duration = Duration::from_millis(1);
+
+/// How long a node bears a fault before it [objects alone](super::complaints), at the least.
+pub(super) fn patience(cx: &Context) -> Duration {
+    MOST_PATIENCE.min(PATIENCE_PER_SEAT * cx.seats() as u32)
+}
 
 /// When the present view was last renewed.
 #[derive(Debug, Default)]
@@ -41,6 +49,8 @@ pub(super) struct Renewal {
 pub(crate) struct Stay {
     view: View,
     began: Time,
+    /// When the view's first block was seen.
+    first_block: Option<Time>,
     /// When the first objection came, when a blocking set had objected, and when a quorum had.
     first: Option<Time>,
     blocking: Option<Time>,
@@ -59,6 +69,7 @@ impl Stay {
         Self {
             view,
             began: now,
+            first_block: None,
             first: None,
             blocking: None,
             quorum: None,
@@ -76,6 +87,11 @@ impl Stay {
         for (from, grievance) in left.early {
             self.on_objection(cx, from, left.view.next(), grievance);
         }
+    }
+
+    /// A block of this view has been seen.
+    pub fn on_block(&mut self, now: Time) {
+        self.first_block.get_or_insert(now);
     }
 
     /// Takes the objection of a node of some member. Returns whether it is news.
@@ -140,7 +156,7 @@ impl Stay {
 
     /// Spares a large committee a message from all to all where one objection does as well.
     fn is_own_turn(&mut self, cx: &Context, grievance: Grievance, out: &mut Outbox) -> bool {
-        let needs_any_other_view = matches!(grievance, Grievance::TimedOut | Grievance::MissedBlocks);
+        let needs_any_other_view = matches!(grievance, Grievance::TimedOut | Grievance::Silence);
         if self.first.is_some() && (cx.is_vast() || needs_any_other_view) {
             return false;
         }
@@ -155,6 +171,20 @@ impl Stay {
     /// Whether leaders stay, and nobody has objected to this one.
     pub fn is_calm(&self, cx: &Context) -> bool {
         !cx.full_term.is_zero() && self.first.is_none()
+    }
+
+    /// Whether what is committed adds to [the view's budget](super::view_budget).
+    ///
+    /// An objection stops that for the sake of a validator that is kept behind. But such a validator first spends its patience, so a
+    /// Byzantine leader has that long anyway. An honest one gets the same, or liars' objections would end each busy term early. Voters
+    /// count from its first block, since it may have entered the view long after them, and allow a little more.
+    pub fn earns(&self, cx: &Context) -> bool {
+        let is_early = if cx.leads(self.view) {
+            cx.now - self.began < patience(cx)
+        } else {
+            self.first_block.is_none_or(|seen| cx.now - seen < patience(cx) * 5 / 4)
+        };
+        self.is_calm(cx) || (!cx.full_term.is_zero() && is_early)
     }
 
     /// When the leader should step down, if its short term is over by then.

@@ -11,8 +11,9 @@
 //! nor keep it large by stepping down while honest leaders fail. It never falls to nothing: if honest leaders proposed only
 //! empty blocks, attackers could help those through, and so have the budget restored without any request being placed.
 //!
-//! A leader that stays *earns* more, as in TCP's slow start: each byte that is committed while nobody objects makes room for two, until
-//! the largest budget of a view is in flight. An objection stops that, so a validator that is kept behind has the bound of one view from then on.
+//! A leader that stays *earns* more, as in TCP's slow start: each byte that is committed makes room for two, until the largest budget of a
+//! view is in flight. An objection [stops that](super::stay::Stay::earns), so a validator that is kept behind has the bound of one view from
+//! then on.
 
 use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, MAX_VIEW_BYTES};
 use epochal_protocol::{Header, Height, View};
@@ -43,7 +44,7 @@ pub(crate) struct ViewBudget {
     base: usize,
     turnover: Turnover,
     strain: u32,
-    /// The bytes of the present view that have earned more, and the last height that may, once somebody has objected.
+    /// The bytes of the present view that have earned more, and the last height that may, once objections have stopped that.
     earned: usize,
     earns_through: Option<Height>,
 }

@@ -7,6 +7,7 @@ use epochal_protocol::{
     Header, Invalid, MemberId, PublicKey, Qc, SeatIndex, Tc, Time, Timeout, Verified, View,
 };
 
+use super::complaints::Complaints;
 use super::lull::REST;
 use super::patience::Patience;
 use super::stay::Stay;
@@ -42,6 +43,8 @@ const DECAYS_PER_VIEW: u32 = 2;
 /// Before it objects, a node allows so many gaps between blocks: for its own batching, for the leader's, and for one that was just missed.
 const BLOCKS_OF_MARGIN: u32 = 3;
 const SLACK_PARTS: u32 = 4;
+/// Another view is called for once the seats that have timed out hold one part in so many of a blocking set's stake.
+const LEFT_OUT_PARTS: u128 = 4;
 
 /// The clock of the present view.
 #[derive(Debug)]
@@ -49,6 +52,11 @@ pub(crate) struct ViewTimer {
     pacemaker: Pacemaker,
     patience: Patience,
     pub stay: Stay,
+    pub complaints: Complaints,
+    /// Whether the last poll found the view failing, so that we should complain.
+    is_stalled: bool,
+    /// Whether we gave up on this view for a reason that others may not have, so that they need our complaint.
+    was_in_doubt: bool,
     /// How long the last leader outstayed its term. It is taken off the present term, so that Byzantine leaders in a
     /// row get little more than a grace each.
     overtime: Duration,
@@ -114,6 +122,9 @@ impl ViewTimer {
             pacemaker: Pacemaker::new(view, now),
             patience: Patience::default(),
             stay: Stay::new(view, now),
+            complaints: Complaints::default(),
+            is_stalled: false,
+            was_in_doubt: false,
             overtime: Duration::ZERO,
             resend_at: None,
             timed_out_at: now,
@@ -297,6 +308,43 @@ impl ViewTimer {
         self.resend_at.is_some()
     }
 
+    /// Whether the leader will have ignored a ping for too long by the time that a complaint could arrive.
+    pub fn is_pong_late(&self, cx: &Context, timing: &Timing, peers: &Peers) -> bool {
+        let leader = cx.leader(self.view());
+        let distance = peers.distance(&leader);
+        let timeout = self.ping_timeout(cx, timing, self.view(), distance);
+        let early = (cx.round_trip / 2).min(timeout.saturating_sub(distance) / 2);
+        !self.has_timed_out() && peers.suspicion(&leader, cx.epoch(), cx.now, timeout - early).is_some()
+    }
+
+    /// Whether a blocking set would complain of this view, if this node did.
+    pub fn is_seconded(&self, cx: &Context) -> bool {
+        self.complaints.is_seconded(cx, self.view(), self.timed_out())
+    }
+
+    /// Whether to complain of a stall. A [poll](Self::poll) since the last call has found one, or we have timed out and no TC has come.
+    pub fn take_stall(&mut self, cx: &Context, timing: &Timing, out: &mut Outbox) -> bool {
+        let awaits_others = self.has_timed_out()
+            && (self.was_in_doubt || self.poll_left_out(cx, timing, out))
+            && !self.poll_passed_by(cx, timing, out);
+        std::mem::take(&mut self.is_stalled) || awaits_others
+    }
+
+    /// Whether the view goes on without so many seats that the quorum should have them back. A few are not worth a change of leader.
+    pub fn misses_many(&self, cx: &Context) -> bool {
+        self.served > self.stay.began()
+            && LEFT_OUT_PARTS * self.pacemaker.stake_timed_out(&cx.committee) >= cx.committee.blocking()
+    }
+
+    /// Whether we have timed out under a leader that stays, and its view is going well without us. Our timeout can wait until it is needed.
+    fn poll_passed_by(&self, cx: &Context, timing: &Timing, out: &mut Outbox) -> bool {
+        let progressed = self.pacemaker.progressed();
+        self.has_timed_out()
+            && self.stay.is_calm(cx)
+            && progressed > self.timed_out_at
+            && !out.poll(progressed + self.timeouts(cx, timing).stall)
+    }
+
     /// Whether the view has long gone on since we timed out.
     pub fn poll_left_out(&self, cx: &Context, timing: &Timing, out: &mut Outbox) -> bool {
         out.poll(self.timed_out_at + self.timeouts(cx, timing).stall)
@@ -347,7 +395,7 @@ impl ViewTimer {
         self.patience.end_view(&cx.committee, leading_member(cx, self.view()), used, lasted);
         self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_round() + leeway(cx, timing));
         (self.resend_at, self.quiet_since, self.commits, self.has_seen_last) = (None, cx.now, 0, false);
-        (self.progressed, self.census) = (cx.now, None);
+        (self.progressed, self.census, self.was_in_doubt) = (cx.now, None, false);
         self.pacemaker.enter(view, cx.now);
         self.stay.enter(cx, view);
     }
@@ -382,6 +430,7 @@ impl ViewTimer {
             self.quiet_since = now;
             self.has_seen_last |= header.last;
             self.pacemaker.proposed();
+            self.stay.on_block(now);
             if header.payload_len > 0 {
                 self.payload_seen = now;
             }
@@ -406,16 +455,24 @@ impl ViewTimer {
         out: &mut Outbox,
     ) -> Option<Expiry> {
         if let Some(resend_at) = self.resend_at {
-            return out.poll(resend_at).then_some(Expiry::Resend);
+            let is_due = out.poll(resend_at) && !self.poll_passed_by(cx, timing, out);
+            return is_due.then_some(Expiry::Resend);
         }
         let timeouts = self.timeouts(cx, timing);
         // An honest leader sees each QC first, and so is the first to time out when they stop.
-        let is_hopeless = leader.is_some()
+        let is_hopeless = leader.is_some_and(|it| it == Suspicion::Certain || cx.leads(self.view()))
             || self.pacemaker.has_timed_out(cx.committee.leader(self.view()))
             || self.pacemaker.stake_timed_out(&cx.committee) >= cx.committee.blocking();
-        if !is_hopeless && !out.poll(self.deadline(cx, timing, timeouts)) {
-            return None;
+        if !is_hopeless {
+            let deadline = if leader.is_some() { cx.now } else { self.deadline(cx, timing, timeouts) };
+            // Complaints leave early enough to have arrived by then.
+            let warning = Time(deadline.0.saturating_sub(cx.round_trip.as_micros() as u64));
+            self.is_stalled = Complaints::are_exchanged(cx) && out.poll(warning);
+            if !out.poll(deadline) || (self.is_stalled && !self.is_seconded(cx)) {
+                return None;
+            }
         }
+        self.was_in_doubt = !is_hopeless;
         if leader != Some(Suspicion::Certain) {
             self.pacemaker.give_up(timeouts, cx.now);
         }

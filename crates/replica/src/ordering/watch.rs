@@ -1,4 +1,4 @@
-//! Watches how the leader serves this node, and says when that is a reason to [object](super::stay).
+//! Watches how the leader serves this node, and says when that is a reason to [complain](super::complaints).
 //!
 //! It goes by this node's own clock and by what it has itself seen, since a leader chooses all that its blocks say.
 //!
@@ -7,7 +7,8 @@
 //! credited. A leader that keeps it busy for the *demanded* share of the time is doing as well as can be asked, and one that
 //! cannot keep up leaves it idle.
 //!
-//! Something else may be what limits every leader, such as the links, or a quorum of slower machines. So the demand falls each
+//! A quorum of slower machines leaves it idle too, so all the time is credited in which a blocking set says that it is *saturated*.
+//! Something else may be what limits every leader, such as the links. So the demand also falls each
 //! time that a leader fails it, and the network settles on one that does about as well as the best has. See journal 2701.
 
 use std::collections::VecDeque;
@@ -25,6 +26,8 @@ use crate::peers::PING_PERIOD;
 /// at most so often.
 const MOST_DEMANDED: f64 = 0.75;
 const MOST_CONCESSIONS: u32 = 6;
+/// The time constant over which a node judges whether it is saturated itself.
+const SATURATING: Duration = Duration::from_millis(300);
 /// Liars that lead in a row must not lower it below this part of what a leader has lately achieved with a queue, or below all that
 /// one has achieved without.
 const PART_OF_THE_BEST: f64 = 2.0 / 3.0;
@@ -67,8 +70,8 @@ pub(crate) struct Seen {
     pub share: f64,
     /// Whether what it has to say on the log itself is overdue.
     pub has_own_overdue: bool,
-    /// Whether it can vote again only in another view, although it has not timed out.
-    pub is_barred: bool,
+    /// Whether a blocking set says that it can go no faster.
+    pub is_quorum_saturated: bool,
     /// The time of the view's highest block that has its ancestors. A header alone says nothing, since it need lead nowhere.
     pub dated: Option<Time>,
     pub certified: Height,
@@ -99,6 +102,9 @@ pub(crate) struct Watch {
     measured_by: Time,
     polled_at: Time,
     was_busy: bool,
+    /// The share of the time for which it has lately been busy, and when it last saw a block with requests.
+    busy_share: f64,
+    loaded_at: Time,
     demand: Demand,
     /// The certified height that this node waits to have all blocks up to, and since when. That outlasts a view.
     awaited: Option<(Height, Time)>,
@@ -113,7 +119,10 @@ pub(crate) struct Watch {
 struct OfView {
     placing: Debt,
     committing: Debt,
-    has_conceded: bool,
+    has_failed: bool,
+    /// Whether the last step found our requests late, and whether it found them passed over.
+    places_late: bool,
+    is_passed_over: bool,
     /// A moment at which requests were with the leader, until all of those are in blocks, and what has been placed since.
     batch: Option<(Time, Placed)>,
     /// The first request on our overdue list, and by when the leader has been sent it.
@@ -198,6 +207,8 @@ impl Watch {
             measured_by: now + 2 * PING_PERIOD,
             polled_at: now,
             was_busy: false,
+            busy_share: 0.0,
+            loaded_at: Time(0),
             demand: Demand::default(),
             awaited: None,
             withheld: Debt::default(),
@@ -210,7 +221,9 @@ impl Watch {
     /// A view has begun. Its leader must commit the blocks up to the `certified` one, and may abandon the rest.
     pub fn on_view(&mut self, certified: Height) {
         self.uncommitted.retain(|(height, _)| *height <= certified);
-        self.view = OfView::default();
+        if std::mem::take(&mut self.view).has_failed {
+            self.demand.concede(self.polled_at);
+        }
     }
 
     pub fn on_epoch(&mut self) {
@@ -220,6 +233,9 @@ impl Watch {
 
     /// Takes a header of the present view.
     pub fn on_header(&mut self, header: &Header, now: Time) {
+        if header.payload_len > 0 {
+            self.loaded_at = now;
+        }
         if header.payload_len > 0 && self.uncommitted.back().is_none_or(|(last, _)| *last < header.height) {
             self.uncommitted.push_back((header.height, now));
         }
@@ -237,6 +253,26 @@ impl Watch {
         self.demand.share()
     }
 
+    /// Whether it is as busy as any leader is asked to keep it.
+    pub fn is_saturated(&self) -> bool {
+        self.busy_share >= MOST_DEMANDED
+    }
+
+    /// Whether its requests have waited for longer than the load explains.
+    pub fn is_unserved(&self) -> bool {
+        self.view.places_late || self.view.is_passed_over
+    }
+
+    /// Whether the blocks that it has executed have left its requests out.
+    pub fn is_passed_over(&self) -> bool {
+        self.view.is_passed_over
+    }
+
+    /// Whether blocks have lately carried requests.
+    pub fn is_loaded(&self) -> bool {
+        self.polled_at - self.loaded_at < PING_PERIOD
+    }
+
     /// What this node has against the leader, if anything. It must be called in every step.
     pub fn poll(
         &mut self,
@@ -249,7 +285,9 @@ impl Watch {
         // Steps are never further apart than pings, unless this node was paused.
         let elapsed = (now - std::mem::replace(&mut self.polled_at, now)).min(PING_PERIOD);
         let busy = if std::mem::replace(&mut self.was_busy, seen.is_busy) { elapsed } else { Duration::ZERO };
-        let step = Interval { elapsed, credit: busy.div_f64(self.demand.share()) };
+        let excused = if seen.is_quorum_saturated { elapsed } else { busy };
+        let step = Interval { elapsed, credit: excused.div_f64(self.demand.share()) };
+        self.busy_share = (SATURATING.mul_f64(self.busy_share) + busy).div_duration_f64(SATURATING + elapsed);
 
         while self.uncommitted.pop_front_if(|(height, _)| *height <= seen.committed).is_some() {}
         if self.committed.0 != seen.committed {
@@ -271,16 +309,16 @@ impl Watch {
         self.demand.follow(now, busy, is_late);
         let places_late = self.view.placing.poll(now, sent, step, allowed.placing, out);
         let commits_late = self.view.committing.poll(now, proposed, step, allowed.committing, out);
-        if (places_late || commits_late) && !std::mem::replace(&mut self.view.has_conceded, true) {
-            self.demand.concede(now);
-        }
+        self.view.has_failed |= places_late || commits_late;
         let judges = seen.is_ready && is_seated;
         let is_idling = judges && out.poll(self.committed.1.max(allowed.opened) + allowed.idling);
+        let is_passed_over = seen.is_ready && self.poll_passed_over(cx, seen, allowed, out);
+        (self.view.places_late, self.view.is_passed_over) = (places_late, is_passed_over);
         let faults = [
             (places_late, Grievance::LateRequests),
-            (self.is_passed_over(cx, seen, allowed, out), Grievance::PassedOver),
-            (commits_late || is_idling, Grievance::LateCommits),
+            (is_passed_over, Grievance::PassedOver),
             (is_kept_behind, Grievance::WithheldBlocks),
+            (commits_late || is_idling, Grievance::LateCommits),
             (judges && self.is_backdated(allowed.backdating + seen.lag), Grievance::OldBlockTime),
         ];
         faults.into_iter().find_map(|(is_found, grievance)| is_found.then_some(grievance))
@@ -305,19 +343,22 @@ impl Watch {
     }
 
     /// However busy an honest leader is, it gives each member its share, and begins its blocks with the overdue lists.
-    fn is_passed_over(&mut self, cx: &Context, seen: Seen, allowed: Allowed, out: &mut Outbox) -> bool {
+    ///
+    /// What has been seen outlasts a replay, or a leader could hide behind one replay after another.
+    fn poll_passed_over(&mut self, cx: &Context, seen: Seen, allowed: Allowed, out: &mut Outbox) -> bool {
         let OfView { batch, listed, .. } = &mut self.view;
-        let (oldest, first_listed) =
-            if seen.is_ready { (seen.with_leader, seen.first_listed) } else { (None, None) };
+        let Seen { with_leader: oldest, first_listed, .. } = seen;
         batch.take_if(|(at, _)| oldest.is_none_or(|oldest| *at < oldest));
         let short_since =
             oldest.map(|_| *batch.get_or_insert((cx.now, Placed::default()))).and_then(|(at, placed)| {
-                (SHARE_PARTS * (placed.own as f64) < seen.share * placed.total as f64).then_some(at)
+                let is_short = SHARE_PARTS * (placed.own as f64) < seen.share * placed.total as f64;
+                // Others' word excuses every other wait, and would let a leader place nothing at all.
+                (is_short || (placed.own == 0 && seen.is_quorum_saturated)).then_some(at)
             });
         listed.take_if(|(id, _)| Some(*id) != first_listed);
         let sent_by = cx.now + cx.repeat_period(overdue::SEND_PERIOD);
         let listed_since = first_listed.map(|id| listed.get_or_insert((id, sent_by)).1);
-        let own_since = (seen.is_ready && seen.has_own_overdue).then_some(allowed.opened);
+        let own_since = seen.has_own_overdue.then_some(allowed.opened);
         let mut waits = [short_since, listed_since, own_since].into_iter().flatten();
         waits.any(|since| out.poll(since.max(allowed.opened) + PERSISTENCE + seen.lag))
     }

@@ -16,7 +16,7 @@ mod weights;
 pub(crate) use budgets::{Budgets, Payer};
 pub use participation::Activity;
 pub(crate) use participation::Participation;
-pub(crate) use prober::Prober;
+pub(crate) use prober::{LEADERS_WATCHED, Prober};
 pub(crate) use reach::Reach;
 pub(crate) use sites::Site;
 pub(crate) use stand_ins::{LinkChange, StandIns};

@@ -13,7 +13,7 @@ use super::table::{PING_PERIOD, Peers, pick, watch_period};
 use crate::context::Context;
 use crate::outbox::Outbox;
 
-const LEADERS_WATCHED: u64 = 5;
+pub(crate) const LEADERS_WATCHED: u64 = 5;
 /// In a lull, one peer is pinged in about so many rounds.
 const ROUNDS_AT_REST: u32 = 5;
 /// The first ping to a peer meets the rush in which everyone connects, and would make a neighbour seem distant.

@@ -457,8 +457,10 @@ impl Peers {
 
     /// The seats that have a record as relays. We see few but our own site's at work, so we also take the word of each other site:
     /// that of most of its stake which has lately vouched for anyone. The word of a failing site must not make liars relays for the rest too.
+    ///
+    /// No relay sends a shard back to its leader. So a leader that stays must take its own site's word as well.
     pub fn proven_relays(&self, cx: &Context) -> BTreeSet<PublicKey> {
-        let mut proven = BTreeSet::new();
+        let (mut proven, has_seen_none) = (BTreeSet::new(), self.relays_seen(cx).is_empty());
         for (site, seats) in self.sites.all() {
             let (mut witnesses, mut support) = (0, vec![0; cx.seats()]);
             for Seat { node_key, stake, .. } in seats.iter().map(|&seat| &cx.committee[seat]) {
@@ -466,7 +468,7 @@ impl Peers {
                     self.known.get(node_key).and_then(|known| known.vouches_for.as_ref())
                     && *epoch == cx.epoch()
                     && cx.now - *at < RELAY_MEMORY
-                    && site != self.sites.of(&cx.me)
+                    && (site != self.sites.of(&cx.me) || (has_seen_none && site != Site::Rest))
                 {
                     witnesses += u128::from(stake.0);
                     named.iter().for_each(|seat| support[usize::from(seat.0)] += u128::from(stake.0));
@@ -500,6 +502,7 @@ impl Peers {
             Audience::Outside(sites) => {
                 declared.is_none_or(|site| !sites.contains(site)) || self.is_short_of_shards(peer)
             }
+            Audience::Planned(_) => false,
         }
     }
 
@@ -873,6 +876,16 @@ mod tests {
         peers.on_connected(node(1));
         assert!(peers.is_banned(&node(1), cx.now + (BAN - millis(1))));
         assert!(!peers.is_banned(&node(1), cx.now + BAN));
+    }
+
+    #[test]
+    fn a_node_takes_its_own_sites_word_on_relays_only_while_it_sees_none_itself() {
+        let mut f = Fixture::new();
+        f.declare_sites(&[0; 4]);
+        f.peers.on_vouched(&f.cx, &node(1), vec![SeatIndex(2)]);
+        assert_eq!(f.peers.proven_relays(&f.cx), [node(2)].into());
+        f.peers.on_relayed(&node(3), f.cx.now);
+        assert_eq!(f.peers.proven_relays(&f.cx), [node(3)].into());
     }
 
     #[test]

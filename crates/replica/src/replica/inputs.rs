@@ -1,5 +1,7 @@
 //! Where each event goes: a peer's message, a link that comes or goes, and the results of workers, disks and the executor.
 
+use std::time::Duration;
+
 use epochal_consensus::ViewCertificate;
 use epochal_protocol::{Invalid, LogPage, PublicKey};
 use epochal_storage::Unserved;
@@ -98,7 +100,11 @@ impl Replica {
 
     fn dispatch_or_refuse(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
         message.check_length()?;
-        let waited = self.pacemaker.timing().processor_wait(self.cx.now);
+        // Every payment waits for the leader's threads, and a large committee has servers enough without it.
+        let waited = match self.cx.is_large() && self.ordering.is_leading() {
+            true => Duration::MAX,
+            false => self.pacemaker.timing().processor_wait(self.cx.now),
+        };
         let sender = (from, self.budgets.payer(&self.peers, &from));
         if self.serving.refuses(&self.cx, waited, sender, &message, &mut self.out) {
             return Ok(());
@@ -165,6 +171,12 @@ impl Replica {
             Message::Objection { view, grievance, .. } => {
                 self.order(|ordering, env| ordering.on_objection(env, from, view, grievance))
             }
+            Message::Condition { view, condition, .. } => {
+                if condition.complains && view >= self.safety.view() {
+                    self.ordering.on_woken();
+                }
+                self.pacemaker.on_condition(&self.cx, &from, view, condition)
+            }
             Message::Wake => self.ordering.on_woken(),
             Message::OutOfReach(members) => self.reach.on_out_of_reach(from, members),
             Message::WhoStays(attempt) => {
@@ -220,7 +232,10 @@ impl Replica {
 
             // Catching up.
             Message::FetchBlocks { newest, count, .. } => {
-                self.serving.on_fetch_blocks(&self.cx, self.safety.high_qc(), flow(), from, newest, count)
+                let flow = flow();
+                if !self.order(|ordering, env| ordering.on_block_wanted(env, &from, newest)) {
+                    self.serving.on_fetch_blocks(&self.cx, self.safety.high_qc(), flow, from, newest, count)
+                }
             }
             Message::FetchCheckpoints { from: first, limit } => {
                 self.serving.on_fetch_checkpoints(&self.cx, &self.peers, from, first, limit, &mut self.out)
@@ -413,7 +428,9 @@ impl Replica {
                     let (at, ledger_head, governs) = (*at, execution.ledger_head, execution.governs);
                     // A node that lags learns that much later what has been placed.
                     let latency = self.pacemaker.timing().expected_qc_latency(&self.cx) + lag;
-                    self.pacemaker.on_placed(self.requests.on_executed(now, execution, latency));
+                    let placed = self.requests.on_executed(now, execution, latency);
+                    let skipped = self.ordering.blocks().skipped_units(at, &execution.skipped);
+                    self.pacemaker.on_placed(placed, skipped);
                     let is_closed = self.is_closed();
                     self.ordering.on_executed(at, ledger_head, is_closed);
                     if governs && !self.proposed_node_keys().is_empty() {

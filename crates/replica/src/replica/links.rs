@@ -165,6 +165,7 @@ impl Replica {
             && let Some(queueing) = self.peers.on_pong(&from, nonce, status, self.cx.now)
         {
             self.catch_up.on_queueing(queueing);
+            self.pacemaker.on_pong(queueing, self.cx.now);
         }
         self.on_peer_status(from, status);
     }

@@ -59,9 +59,9 @@ impl Replica {
         self.gate_keeper.gate(self.gate_inputs())
     }
 
-    /// Whether the node has heard from a quorum since it started, and has no doubt of its checkpoint, however far behind its ledger is.
+    /// Whether the node's committee has been at work since it started, and it has no doubt of its checkpoint, however far behind its ledger is.
     pub(super) fn follows_consensus(&self) -> bool {
-        self.readiness() > Readiness::Asking
+        self.startup.knows_that_epoch_went_on(self.safety.committed_height())
             && !self.is_outdated()
             && !self.trust.is_pending()
             && self.on_conflict().is_none()

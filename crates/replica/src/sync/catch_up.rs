@@ -196,12 +196,16 @@ impl CatchUp {
         out: &mut Outbox,
     ) -> Result<Option<ReplayEnd>, Fatal> {
         let head = committed_position(cx, safety);
-        if matches!(self.mode, Mode::Replaying(..))
-            && let Some(report) = self.replay_progress.observe(cx.now, self.mode.position(), head)
-        {
-            tracing::info!("replaying the log: {report}");
+        let end = self.mode.advance_replay(cx, head, peers, out)?;
+        if let Mode::Replaying(executor, _) = &self.mode {
+            let wants_entries = executor.wants_entries() && !out.is_log_congested();
+            if let Some(report) =
+                self.replay_progress.observe(cx.now, executor.position(), head, wants_entries)
+            {
+                tracing::info!("replaying the log: {report}");
+            }
         }
-        self.mode.advance_replay(cx, head, peers, out)
+        Ok(end)
     }
 
     /// A peer has sent the entries from `first` on, proved `under` a length of the log, for the replay or the backfill.

@@ -84,6 +84,7 @@ impl GapFill {
                 self.unassigned = gap.start;
             }
             if let Some(page) = self.ranges.front_mut().and_then(|(_, pages)| pages.pop_front()) {
+                debug_assert_eq!(page.entries[0].position, gap.start, "pages are stored in order");
                 self.is_storing = true;
                 out.store(Task::Backfill(page));
             }

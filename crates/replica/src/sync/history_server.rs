@@ -134,8 +134,8 @@ impl HistoryServer {
         if self.queue.waiting[0].waiting(flow.key).any(|it| (it.peer, it.request) == (peer, request)) {
             return;
         }
-        if let Some(from) = request.first_entry() {
-            self.front.on_asked(flow, from, self.log());
+        if let HistoryRequest::Entries { from, under, .. } = request {
+            self.front.on_asked(flow, (from, under), self.log());
         }
         refuse(self.queue.admit(Turn { kind: 0, flow }, fetch, limits::READS_PER_PEER), out);
     }

@@ -7,6 +7,7 @@
 //! The first peer is chosen for speed and the later ones by stake, so that one page seldom costs more than two waits.
 //!
 //! A busy server says "not now" in place of falling silent. That is no reason to back off, since no copy of the page will follow.
+//! Nor is it a reason to pause: each server gives only a small part of the log's rate, and the next has most likely some left.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -24,7 +25,8 @@ use crate::{Message, limits};
 
 /// After a peer says that it lacks the entries, which it may have a moment later.
 const ASK_AGAIN: Duration = Duration::from_millis(10);
-/// A request that a busy peer has refused is not repeated until this long after it was made.
+/// A request that so many busy peers have refused in a row is not repeated until this long after it was last made.
+const REFUSALS_FOR_A_PAUSE: u32 = 6;
 const ASK_AGAIN_IF_BUSY: Duration = limits::fraction(LONGEST_QUEUEING, 1, 2);
 /// A link that is in use is far quicker than a new one. But a peer that dawdles must not keep the job.
 const PAGES_PER_PEER: u32 = 16;
@@ -65,6 +67,8 @@ pub(crate) struct RangeFetch {
     is_crowded: bool,
     /// The peers that have said so of the next page, or have been asked for it since one did. It empties once that is all of them.
     refused: BTreeSet<PublicKey>,
+    /// How often the next page has been refused.
+    refusals: u32,
     /// How long the last page took.
     took: Duration,
     /// The peers that have reached the ledger head and yet lack the next page, and when the first said so.
@@ -88,6 +92,7 @@ impl RangeFetch {
             backoff: 1.0,
             is_crowded: false,
             refused: BTreeSet::new(),
+            refusals: 0,
             took: Duration::ZERO,
             lacking: BTreeSet::new(),
             lacking_since: None,
@@ -223,7 +228,7 @@ impl RangeFetch {
     }
 
     /// Takes a peer's word that it is too busy for the next page. That counts as a whole wait in its queue, however soon it
-    /// comes. Otherwise a liar that refused at once would seem far quicker than a busy server, and each refusal costs a pause.
+    /// comes. Otherwise a liar that refused at once would seem far quicker than a busy server, and refusals cost pauses.
     pub fn on_not_now(&mut self, now: Time, peer: PublicKey, under: Position, peers: &mut Peers) {
         if under == self.under.position
             && let Some(asked) = self.asked.remove(&peer)
@@ -232,7 +237,10 @@ impl RangeFetch {
             self.is_crowded = true;
             self.refused.insert(peer);
             if self.peer == Some(peer) {
-                (self.peer, self.waiting, self.next) = (None, false, asked + ASK_AGAIN_IF_BUSY);
+                self.refusals += 1;
+                let pauses = self.refusals.is_multiple_of(REFUSALS_FOR_A_PAUSE);
+                let next = if pauses { asked + ASK_AGAIN_IF_BUSY } else { now };
+                (self.peer, self.waiting, self.next) = (None, false, next);
             }
         }
     }
@@ -408,12 +416,15 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_peer_is_replaced_without_a_back_off_and_the_next_is_given_the_time_of_its_queue() {
+    fn a_few_busy_peers_are_replaced_at_once_without_a_back_off_and_the_next_is_given_the_time_of_its_queue()
+    {
         let (mut fixture, mut fetch) = (Fixture::new(), fetch());
         fixture.connect_all();
-        let busy =
-            fetch.poll(&fixture.cx, &mut fixture.peers, PATIENCE, &mut fixture.out).expect("it is due");
-        fetch.on_not_now(fixture.cx.now, busy, GOAL, &mut fixture.peers);
+        for _ in 0..REFUSALS_FOR_A_PAUSE {
+            let busy =
+                fetch.poll(&fixture.cx, &mut fixture.peers, PATIENCE, &mut fixture.out).expect("it is due");
+            fetch.on_not_now(fixture.cx.now, busy, GOAL, &mut fixture.peers);
+        }
         assert_eq!(fetch.poll(&fixture.cx, &mut fixture.peers, PATIENCE, &mut fixture.out), None);
         fixture.advance(ASK_AGAIN_IF_BUSY);
         fetch.poll(&fixture.cx, &mut fixture.peers, PATIENCE, &mut fixture.out).expect("it is due");

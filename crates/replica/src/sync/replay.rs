@@ -183,6 +183,10 @@ impl Replay {
                 break;
             }
             let block: Vec<_> = self.entries.drain(..count).collect();
+            debug_assert!(
+                block.is_sorted_by(|a, b| a.position.next() == b.position),
+                "a replay skips no entry"
+            );
             taken += limits::bytes_of(&block);
             blocks.push(block);
         }

@@ -17,7 +17,11 @@ use crate::execution::ExecutorHandle;
 use crate::outbox::Outbox;
 use crate::peers::serving_queue::Fetch;
 use crate::peers::{Flow, Payer, Peers};
-use crate::{Committed, Message, StateSyncAnswer, StateSyncMessage, limits};
+use crate::{Committed, Message, StateSyncAnswer, StateSyncMessage, Want, limits};
+
+/// A server whose checks wait this long for a processor rations even a newcomer's chunks. On shared hosts every server is a
+/// little short, and to refuse there would only send the newcomer to other sites.
+const STARVED: Duration = Duration::from_millis(20);
 
 /// Owns peers' fetches until they are answered.
 pub(crate) struct Serving {
@@ -81,9 +85,11 @@ impl Serving {
             | Message::StateSync(StateSyncMessage::Ask { .. }) => true,
             _ => return false,
         };
-        // A newcomer cannot wait, since it must keep up to answer the roll call.
-        let can_wait =
-            matches!(payer, Payer::Observers(_)) || (seat_can_wait && cx.committee.seat_of(&peer).is_some());
+        // A newcomer must keep up with the log to answer the roll call. Only its chunks can wait, and other servers have them.
+        let is_spare_chunk = waited >= STARVED
+            && matches!(message, Message::StateSync(StateSyncMessage::Ask { want: Want::Chunk(..), .. }));
+        let can_wait = matches!(payer, Payer::Observers(_))
+            || (seat_can_wait && (is_spare_chunk || cx.committee.seat_of(&peer).is_some()));
         let is_refused = can_wait && !self.budget.admits(cx.now, parts(cx), waited, payer);
         match *message {
             _ if !is_refused => {}
@@ -271,7 +277,7 @@ mod tests {
             serving.count_servers(&fixture.cx, &fixture.peers);
             serving.state_server.weight()
         });
-        assert_eq!(weights, [1, 5]);
+        assert_eq!(weights, [1, 3]);
     }
 
     #[test]

@@ -59,7 +59,7 @@ impl ServingBudget {
         if !self.is_charging {
             return true;
         }
-        let page_time = (WAITS_FOR_A_PAGE * waited).min(SLOWEST_PAGE) * parts as u32;
+        let page_time = waited.saturating_mul(WAITS_FOR_A_PAGE).min(SLOWEST_PAGE) * parts as u32;
         self.budget.set_rate(1_000_000 * PAGE_BYTES / page_time.as_micros() as usize);
         self.budget.pay(now, payer, PAGE_BYTES).is_ok()
     }

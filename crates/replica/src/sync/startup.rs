@@ -61,8 +61,11 @@ enum Stage {
         reported: BTreeSet<SeatIndex>,
         next_challenge: Time,
     },
-    /// A quorum has proved that this height is committed.
-    CatchingUp(Height),
+    /// A quorum has proved that one height is `committed`, and has reported no QC above the `certified` one.
+    CatchingUp {
+        committed: Height,
+        certified: Height,
+    },
     Awake,
 }
 
@@ -85,13 +88,25 @@ impl Startup {
             Stage::Asking { .. } => Readiness::Asking,
             Stage::Awake if is_live && self.reads_wait_for.is_none() => Readiness::Readable,
             Stage::Awake if is_live => Readiness::Writable,
-            Stage::Awake | Stage::CatchingUp(_) => Readiness::CatchingUp,
+            Stage::Awake | Stage::CatchingUp { .. } => Readiness::CatchingUp,
         }
     }
 
     /// Whether it has caught up with a quorum since it started, even if it has fallen behind again.
     pub fn is_awake(&self) -> bool {
         matches!(self.stage, Stage::Awake)
+    }
+
+    /// Whether its epoch was still open when it started, given the highest commit certificate that it has seen since.
+    ///
+    /// The commit that a quorum reported may have been the close, and only a ledger that has got there can tell. But
+    /// leaders stop at the close, so a commit above all that was reported shows the same with no ledger.
+    pub fn knows_that_epoch_went_on(&self, committed: Height) -> bool {
+        match self.stage {
+            Stage::Asking { .. } => false,
+            Stage::CatchingUp { certified, .. } => committed > certified,
+            Stage::Awake => true,
+        }
     }
 
     /// What the last committee reported says nothing of how far the new one has got.
@@ -156,8 +171,9 @@ impl Startup {
             }
             return false;
         }
-        self.stage = Stage::CatchingUp(safety.committed_height());
-        self.reads_wait_for = Some(safety.high_qc().vote_data.block.height);
+        let certified = safety.high_qc().vote_data.block.height;
+        self.stage = Stage::CatchingUp { committed: safety.committed_height(), certified };
+        self.reads_wait_for = Some(certified);
         out.reached(Milestone::Recovered);
         out.wake();
         true
@@ -165,7 +181,7 @@ impl Startup {
 
     /// The ledger is live and warm, and has committed this far.
     pub fn on_caught_up_to(&mut self, committed: Height) {
-        if matches!(self.stage, Stage::CatchingUp(height) if height <= committed) {
+        if matches!(self.stage, Stage::CatchingUp { committed: reported, .. } if reported <= committed) {
             self.stage = Stage::Awake;
         }
     }
@@ -299,6 +315,10 @@ mod tests {
         fixture.safety.observe_qc(&fixture.qc(&second));
         assert!(scene.has_quorum_with(&[1, 2, 3]));
 
+        assert_eq!(
+            [2, 3].map(|height| scene.startup.knows_that_epoch_went_on(Height(height))),
+            [false, true]
+        );
         let readiness = [0, 1, 2].map(|committed| {
             scene.startup.on_caught_up_to(Height(committed));
             scene.startup.on_committed(Height(committed));

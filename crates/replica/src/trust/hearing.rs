@@ -191,6 +191,7 @@ impl Hearing {
             }
             chain.push_back((certified.checkpoint.digest(), certified.clone()));
         }
+        debug_assert!(!chain.is_empty(), "a page has a checkpoint");
         self.pages.entry(from).or_insert(Page { came_at: now, chain });
     }
 

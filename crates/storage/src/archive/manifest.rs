@@ -127,10 +127,11 @@ impl Digest {
     /// Hashes a file that is to be uploaded under this name.
     pub fn of(name: String, file: &dyn DiskFile) -> Result<Self> {
         let (size, mut chunks) = (file.size()?, Vec::new());
+        let mut buffer = vec![0; CHUNK_BYTES.min(size) as usize];
         for start in (0..size).step_by(CHUNK_BYTES as usize) {
-            let mut chunk = vec![0; CHUNK_BYTES.min(size - start) as usize];
-            file.read_at(start, &mut chunk)?;
-            chunks.push(*blake3::hash(&chunk).as_bytes());
+            let chunk = &mut buffer[..CHUNK_BYTES.min(size - start) as usize];
+            file.read_at(start, chunk)?;
+            chunks.push(*blake3::hash(chunk).as_bytes());
         }
         Ok(Self { name, size, chunks })
     }

@@ -53,6 +53,7 @@ impl<K: Copy + Ord + BorshSerialize + BorshDeserialize> SortedTable<K> {
         file: &dyn DiskFile,
         keys: &[K],
     ) -> Result<Vec<(K, V)>> {
+        debug_assert!(keys.is_sorted(), "the keys ascend");
         let frame_of = |key: &K| floor(&self.0, *key).map(|&(_, offset)| offset);
         let mut found = Vec::new();
         for keys in keys.chunk_by(|a, b| frame_of(a) == frame_of(b)) {
@@ -81,11 +82,12 @@ impl TableWriter {
     /// Adds a table, whose keys must ascend, and returns its directory for the head.
     pub fn table<K, V>(&mut self, mut rows: impl Iterator<Item = (K, V)>) -> SortedTable<K>
     where
-        K: Copy + BorshSerialize,
+        K: Copy + Ord + BorshSerialize,
         V: BorshSerialize,
     {
         let frames = std::iter::from_fn(|| {
             let rows: Vec<_> = rows.by_ref().take(ROWS_PER_FRAME).collect();
+            debug_assert!(rows.is_sorted_by_key(|row| row.0), "a table's keys ascend");
             Some((rows.first()?.0, self.0.push(&rows)))
         });
         SortedTable(frames.collect())

@@ -244,6 +244,11 @@ impl Catalog {
             }
             Stage::Growing(_) => {}
         }
+        debug_assert!(
+            self.end_before(start) < end
+                && self.at_or_after(start + 1).is_none_or(|next| end < next.leaves.end),
+            "no segment lies within another"
+        );
         self.segments.insert(start, segment);
         self.note_hole_before(start);
         self.note_hole_before(start + 1);
@@ -299,6 +304,11 @@ impl Catalog {
     /// Has the parity of the segment that begins at this leaf made or checked.
     pub fn mark_parity_due(&mut self, start: u64) {
         self.parity_due.insert(start);
+    }
+
+    /// How many segments wait to have their parity made or checked.
+    pub fn count_parity_due(&self) -> usize {
+        self.parity_due.len()
     }
 
     /// Hands over the newest segment whose parity is due to be made or checked.
@@ -568,6 +578,7 @@ impl Catalog {
 
     /// The gaps, as positions: each from the first that is missing up to, but excluding, the next that is held.
     pub fn gaps(&self) -> Vec<Range<Position>> {
+        debug_assert!(self.holes().all(|hole| self.holding(hole.start).is_none()), "no segment holds a hole");
         self.missing().map(|leaves| Position(leaves.start + 1)..Position(leaves.end + 1)).collect()
     }
 }

@@ -75,6 +75,7 @@ impl OpenIndex {
             self.records.push((self.end, offset));
         }
         for entry in entries {
+            debug_assert_eq!(entry.position.0, self.end + 1, "a segment has no gap");
             if let Some((request, _)) = entry.request() {
                 let RequestId { sender, sequence } = request.id();
                 self.requests

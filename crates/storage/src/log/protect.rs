@@ -2,6 +2,8 @@
 //!
 //! It goes a stripe at a time, on the scrub's thread, and holds no lock while it does. So no vote waits for it.
 
+use std::cell::Cell;
+
 use crate::data_dir::DataDir;
 use crate::disk::frame::{self, Frame};
 use crate::disk::parity::{self, Parity, STRIPE_BYTES, Sectors};
@@ -64,16 +66,25 @@ impl Walk {
         let until = if self.parity.is_some() { segment.leaves.end } else { segment.leaves.end.min(until) };
         let (_, last) = index.record(until - 1)?.ok_or_else(|| StoreError::Damaged(name.clone()))?;
         let (mut sectors, mut is_protected) = self.read_stripe(dir)?;
-        if !is_protected && self.parity.is_some() && parity::mend(dir.disk(), &name)? {
+        // Frames that hold no entry count too. Without its first ones a segment loses entries when it is next scanned.
+        let (file, has_met_damage) = (dir.open(&name)?, Cell::new(false));
+        while self.offset <= last && self.offset < (self.stripe + 1) * STRIPE_BYTES {
+            let read = || {
+                let frame = Frame::read(&*file, self.offset)?;
+                has_met_damage.update(|met| met || frame.is_none());
+                Ok(frame)
+            };
+            let frame = parity::read_or_mend(dir.disk(), &name, read)?;
+            self.offset = frame.ok_or_else(|| StoreError::Damaged(name.clone()))?.end();
+        }
+        // A new parity matches no stripe, which is no sign of rot, and looking for rot reads the whole segment. So that is done
+        // only for the bytes after the last entry, whose frames were not read.
+        let is_in_doubt =
+            !is_protected && self.parity.is_some() && (self.draft.is_none() || self.offset > last);
+        if (is_in_doubt && parity::mend(dir.disk(), &name)?) || has_met_damage.get() {
             (sectors, is_protected) = self.read_stripe(dir)?;
         }
         self.stripe += 1;
-        // Frames that hold no entry count too. Without its first ones a segment loses entries when it is next scanned.
-        let file = dir.open(&name)?;
-        while self.offset <= last && self.offset < self.stripe * STRIPE_BYTES {
-            let frame = parity::read_or_mend(dir.disk(), &name, || Frame::read(&*file, self.offset))?;
-            self.offset = frame.ok_or_else(|| StoreError::Damaged(name.clone()))?.end();
-        }
         let Some(parity) = &self.parity else { return Ok(self.offset > last) };
         if let Some(sectors) = sectors.filter(|_| !is_protected) {
             parity.write(&sectors)?;

@@ -13,8 +13,8 @@ use epochal_ledger::{Effects, Execution, Tip};
 use epochal_protocol::compact::Skimmed;
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    Block, CertifiedCheckpoint, CommitProof, Content, Entry, Epoch, Header, Height, Outcome, Position,
-    Proposal, Request, Time,
+    Block, CertifiedCheckpoint, CommitProof, Content, Entry, Epoch, Header, Height, Outcome, Payload,
+    Position, Proposal, Request, Time,
 };
 
 use crate::DiskFile;
@@ -122,8 +122,29 @@ enum Line {
 
 /// The requests of a step's block, and for each of its lines how many entries and how many requests come before it.
 pub struct Sources {
-    requests: Skimmed,
+    requests: Requests,
     before_lines: Vec<(u64, usize)>,
+}
+
+enum Requests {
+    Skimmed(Skimmed),
+    Parsed(Payload),
+}
+
+impl Requests {
+    fn count(&self) -> usize {
+        match self {
+            Self::Skimmed(requests) => requests.count(),
+            Self::Parsed(payload) => payload.requests().len(),
+        }
+    }
+
+    fn get(&self, nth: usize) -> Option<Request> {
+        match self {
+            Self::Skimmed(requests) => Request::parse(requests.request(nth)).ok(),
+            Self::Parsed(payload) => Some(payload.requests()[nth].clone()),
+        }
+    }
 }
 
 impl Step {
@@ -167,10 +188,10 @@ impl Step {
             Some(offset) => Frame::read(segment, offset)?.and_then(LogRecord::requests_in),
             None => Some(Skimmed::default()),
         };
-        Ok(requests.and_then(|requests| self.sources_in(requests)))
+        Ok(requests.and_then(|requests| self.sources_in(Requests::Skimmed(requests))))
     }
 
-    fn sources_in(&self, requests: Skimmed) -> Option<Sources> {
+    fn sources_in(&self, requests: Requests) -> Option<Sources> {
         let (mut before_lines, mut entries, mut used) = (Vec::with_capacity(self.lines.len()), 0, 0);
         for line in &self.lines {
             before_lines.push((entries, used));
@@ -197,7 +218,7 @@ impl Step {
             Some(body) => LogRecord::requests_of(Bytes::copy_from_slice(body))?,
             None => Skimmed::default(),
         };
-        let sources = self.sources_in(requests)?;
+        let sources = self.sources_in(Requests::Skimmed(requests))?;
         self.leaves().map(|leaf| self.entry(&sources, leaf)).collect()
     }
 
@@ -206,7 +227,7 @@ impl Step {
         let nth = leaf - self.after.0;
         let line = sources.before_lines.partition_point(|&(entries, _)| entries <= nth) - 1;
         let (entries, requests) = sources.before_lines[line];
-        let request = || Request::parse(sources.requests.request(requests + (nth - entries) as usize)).ok();
+        let request = || sources.requests.get(requests + (nth - entries) as usize);
         let content = match &self.lines[line] {
             Line::Whole(content) => content.clone(),
             Line::Outcome(outcome) => Content::Request { request: request()?, outcome: outcome.clone() },
@@ -227,11 +248,21 @@ fn is_same(held: &Request, request: &Request) -> bool {
     std::ptr::eq(&held.bytes()[..], &request.bytes()[..]) || held == request
 }
 
-/// The entries of a commit, or `None` if any of its blocks is damaged.
-pub fn entries_of(steps: &[Step], segment: &dyn DiskFile) -> Result<Option<Vec<Entry>>> {
+/// The entries of a commit, or `None` if any of its blocks is damaged. Those that are not among the blocks `at_hand`, each after
+/// its offset, are read.
+pub fn entries_of(
+    steps: &[Step],
+    segment: &dyn DiskFile,
+    at_hand: &[(u64, Block)],
+) -> Result<Option<Vec<Entry>>> {
     let mut all = Vec::new();
     for step in steps {
-        let Some(sources) = step.sources(segment)? else { return Ok(None) };
+        let sources = match at_hand.iter().find(|(offset, _)| Some(*offset) == step.block) {
+            Some((_, block)) => step.sources_in(Requests::Parsed(block.payload.clone())),
+            None => step.sources(segment)?,
+        };
+        let Some(sources) = sources else { return Ok(None) };
+        all.reserve(sources.requests.count());
         for leaf in step.leaves() {
             let Some(entry) = step.entry(&sources, leaf) else { return Ok(None) };
             all.push(entry);

@@ -33,15 +33,15 @@ pub fn scan_segment(
     SegmentFile { name, file }: &SegmentFile,
     mut found: impl FnMut(u64, Vec<Entry>, &NewNodes) -> Result<()>,
 ) -> Result<Scan> {
-    let mut scan = Scan::default();
+    let (mut scan, mut blocks) = (Scan::default(), Vec::new());
     let lost_frames = frame::scan(&**file, name.marker, |frame| {
         match frame.decode() {
-            Some(LogRecord::Block(block)) => scan.blocks.push(*block),
+            Some(LogRecord::Block(block)) => blocks.push((frame.offset, *block)),
             Some(LogRecord::Checkpoint(checkpoint)) => scan.checkpoints.push(checkpoint),
             Some(LogRecord::Begin(head)) => (scan.begun, scan.head) = (true, head.map(|head| *head)),
             Some(LogRecord::Commit(head, steps)) => {
                 if !steps.is_empty() {
-                    let grown = scan.head.take().zip(record::entries_of(&steps, &**file)?);
+                    let grown = scan.head.take().zip(record::entries_of(&steps, &**file, &blocks)?);
                     match grown
                         .map(|(before, entries)| (grow_log_tree(before.tip.frontier, &entries), entries))
                     {
@@ -51,7 +51,7 @@ pub fn scan_segment(
                         _ => scan.damaged = true,
                     }
                 }
-                scan.blocks.retain(|block| head.awaits(block.header()));
+                blocks.retain(|(_, block)| head.awaits(block.header()));
                 (scan.begun, scan.head) = (true, Some(*head));
             }
             Some(LogRecord::Fill(before, entries))
@@ -66,5 +66,6 @@ pub fn scan_segment(
         Ok(())
     })?;
     scan.damaged |= lost_frames;
+    scan.blocks = blocks.into_iter().map(|(_, block)| block).collect();
     Ok(scan)
 }

@@ -31,6 +31,8 @@ pub struct Log {
     frames: Frames,
     /// Where the preamble ends.
     begun: u64,
+    /// How many bytes after that fill the segment.
+    room: u64,
     /// Where the last frame ends that is worth a sync, which a witness is not.
     wanted: u64,
     index: Arc<RwLock<OpenIndex>>,
@@ -55,6 +57,7 @@ impl Log {
             frames: Frames::marked(segment.name.marker),
             segment,
             begun: 0,
+            room: dir.options().segment_bytes.saturating_sub(dir.options().stagger_bytes),
             wanted: 0,
             index: Arc::new(RwLock::new(OpenIndex::new(start))),
             head,
@@ -170,6 +173,7 @@ impl Log {
                 catalog.insert(previous);
             }
         }
+        debug_assert!(catalog.synced() <= catalog.written(), "only what was written is synced");
         catalog.insert(Segment::growing(self.segment.name, &self.index));
         Ok(())
     }
@@ -185,11 +189,12 @@ impl Log {
         let leaves = self.index.read().leaves();
         // Only a closed segment has parity. A close adds no sync of its own, since votes would wait for that at a handover.
         let has_close = self.dir.catalog().has_close_after(leaves.start) && self.dir.has_spare();
-        if has_close
-            || self.is_suspect(leaves)
-            || self.frames.end() - self.begun >= self.dir.options().segment_bytes
-        {
+        if has_close || self.is_suspect(leaves) || self.frames.end() - self.begun >= self.room {
             self.roll()?;
+            // Every validator ends a segment at a close, so only the next one needs the stagger again.
+            if !has_close {
+                self.room = self.dir.options().segment_bytes;
+            }
         }
         Ok(())
     }
@@ -200,6 +205,7 @@ impl Log {
 
     /// Starts the next segment. This one must have been synced. The new preamble is written with the next batch.
     fn roll(&mut self) -> Result<()> {
+        debug_assert!(self.is_synced() && self.previous.is_none(), "a segment ends only at a sync");
         let segment = self.dir.next_log_segment(self.segment.name)?;
         let previous = Segment::finished(self.segment.name, self.index.clone());
         let blocks = self.blocks.drain(..).map(|(id, _, block)| (id, block));

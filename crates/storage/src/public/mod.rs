@@ -1,5 +1,5 @@
 //! Public archives: object stores that hold the whole log in one canonical form, and outlive any one member.
-//! `docs/history.md` gives the design and its safety argument.
+//! `docs/operate/history.md` gives the design and its safety argument.
 //!
 //! A node's own archive holds its own segments, and only that node's manifests make them trustworthy. A public archive
 //! holds [volumes](volume), which every node would write byte for byte alike and any node can verify against the log's

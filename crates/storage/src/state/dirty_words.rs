@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 
-use epochal_ledger::{CHUNK_BYTES, Effects, PAGE_BYTES, PAGES_PER_CHUNK, PageIndex};
+use epochal_ledger::{Effects, PAGE_BYTES, PAGES_PER_CHUNK, PageIndex};
 use epochal_protocol::Position;
 use parking_lot::Mutex;
 
@@ -23,6 +23,9 @@ const GROUPS_PER_CHUNK: usize = (CHUNK_PAGES / GROUP_PAGES) as usize;
 const BATCH_BYTES: usize = 32 << 20;
 /// How many addresses a thread remembers as it decodes, so that it can drop most words that were overwritten.
 const RECENT_WORDS: usize = 65_521;
+/// Recovery gathers a band's words in a bucket for each stretch of so many bytes of the state. Even in the largest state the
+/// buckets' ends then stay in the processor's caches, and so does one bucket while it is sorted.
+const BUCKET_BYTES: u64 = 1 << 30;
 
 /// A page, an offset in it, and the value there.
 pub type Word = (PageIndex, usize, [u8; 8]);
@@ -31,8 +34,16 @@ pub type Word = (PageIndex, usize, [u8; 8]);
 type Placed = (u64, [u8; 8]);
 /// The groups of each chunk that has any dirty word.
 type Band = BTreeMap<u64, Box<[Effects; GROUPS_PER_CHUNK]>>;
-/// The words that recovery has found so far, for each band and by chunk.
-type Gathered = [Mutex<Latest<[u8; 8], { CHUNK_BYTES as u64 }>>; BANDS];
+/// The words that recovery has found so far, for each band.
+type Gathered = [Mutex<Latest<[u8; 8], BUCKET_BYTES>>; BANDS];
+
+/// What one thread has decoded of a batch. It is used again for the next, which spares the allocator.
+#[derive(Default)]
+struct Share {
+    /// For each band, the newest word first.
+    bands: [Vec<Placed>; BANDS],
+    recent: Vec<u64>,
+}
 
 /// The dirty words. Any thread may read them, but only the background lane changes them. Each band has its own lock, so
 /// the page readers seldom wait.
@@ -65,13 +76,15 @@ fn gather(
     batch: &[(Position, Effects)],
     lacks: &(impl Fn(PageIndex, Position) -> bool + Sync),
     threads: usize,
-    gathered: &Gathered,
+    (gathered, dealt): (&Gathered, &mut Vec<Share>),
 ) {
     let shares = batch.chunks(batch.len().div_ceil(threads.max(1)).max(1));
-    // For each share and each band, the newest word is first.
-    let mut dealt = vec![<[Vec<Placed>; BANDS]>::default(); shares.len()];
-    let Ok(()) = parallel::for_each::<_, Infallible>(threads, shares.zip(&mut dealt), |(share, bands)| {
-        let mut recent = vec![u64::MAX; RECENT_WORDS];
+    dealt.resize_with(shares.len(), Share::default);
+    let Ok(()) = parallel::for_each::<_, Infallible>(threads, shares.zip(&mut *dealt), |(share, dealt)| {
+        let Share { bands, recent } = dealt;
+        bands.iter_mut().for_each(Vec::clear);
+        recent.clear();
+        recent.resize(RECENT_WORDS, u64::MAX);
         for (until, effects) in share.iter().rev() {
             for word in effects.words() {
                 let (place, value) = placed(word);
@@ -86,7 +99,7 @@ fn gather(
     });
     let Ok(()) = parallel::for_each::<_, Infallible>(threads, 0..BANDS, |band| {
         let (mut latest, words) =
-            (gathered[band].lock(), dealt.iter().flat_map(|bands| bands[band].iter().rev()));
+            (gathered[band].lock(), dealt.iter().flat_map(|share| share.bands[band].iter().rev()));
         words.for_each(|&(place, value)| latest.set(place, value));
         Ok(())
     });
@@ -116,12 +129,18 @@ impl DirtyWords {
             outcome
         };
         // A group is encoded only once, when all its words are known.
-        let gathered = Gathered::default();
-        let outcome =
-            parallel::pipe(threads, read_batches, |batch| gather(&batch, &lacks, threads, &gathered));
-        let chunks = gathered.into_iter().flat_map(|band| band.into_inner().into_buckets());
-        let Ok(()) = parallel::for_each::<_, Infallible>(threads, chunks, |chunk| {
-            self.set(Vec::from_iter(chunk.into_latest()));
+        let (gathered, dealt) = (Gathered::default(), Mutex::default());
+        let outcome = parallel::pipe(threads, read_batches, |batch| {
+            gather(&batch, &lacks, threads, (&gathered, &mut dealt.lock()))
+        });
+        // Each thread takes a whole band, so none waits for another's lock.
+        let Ok(()) = parallel::for_each::<_, Infallible>(threads, gathered.into_iter(), |band| {
+            let mut words = Vec::new();
+            for bucket in band.into_inner().into_buckets() {
+                words.clear();
+                words.extend(bucket.into_latest());
+                self.set_ascending(&words);
+            }
             Ok(())
         });
         outcome
@@ -144,6 +163,10 @@ impl DirtyWords {
     /// Sets words, of which later ones replace earlier ones. Says how many were clean before.
     fn set(&self, mut words: Vec<Placed>) -> usize {
         keep_latest(&mut words);
+        self.set_ascending(&words)
+    }
+
+    fn set_ascending(&self, words: &[Placed]) -> usize {
         let (mut merged, mut fresh) = (Vec::new(), words.len());
         for new in words.chunk_by(|a, b| word(a).0.0 / GROUP_PAGES == word(b).0.0 / GROUP_PAGES) {
             let (page, ..) = word(&new[0]);

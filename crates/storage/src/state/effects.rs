@@ -1,5 +1,6 @@
 //! Reads effects back from the log. It skips the blocks, which are nine tenths of the bytes.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use epochal_ledger::Effects;
@@ -14,6 +15,9 @@ use crate::log::record::{LogRecord, Step};
 use crate::parallel;
 use crate::state::sync_effects;
 use crate::{Advice, Disk, DiskFile, StoreError};
+
+/// How many segments are read at once. With one, the disk would idle while each was decoded, and while its index was read.
+const SEGMENTS_AT_ONCE: usize = 4;
 
 /// A segment that may hold effects.
 pub struct LogSegment {
@@ -47,38 +51,41 @@ pub fn between(
 fn from_log(
     disk: &dyn Disk,
     segments: &[LogSegment],
-    Range { start: mut done, end: until }: Range<Position>,
+    Range { start, end: until }: Range<Position>,
     threads: usize,
     mut visit: impl FnMut(Position, &Effects) -> Result<()>,
 ) -> Result<bool> {
-    let mut follow = |steps: Vec<Step>, done: &mut Position| {
+    let done = Cell::new(start);
+    let mut follow = |steps: Vec<Step>| {
         for step in steps {
-            if step.after <= *done && *done < step.until && step.until <= until {
+            if step.after <= done.get() && done.get() < step.until && step.until <= until {
                 visit(step.until, &step.effects)?;
-                *done = step.until;
+                done.set(step.until);
             }
         }
         Ok(())
     };
-    for segment in segments {
-        let end = segment.until.min(until);
-        if end <= done {
-            continue;
-        }
-        let Some(file) = disk.open(&segment.name.to_string())? else { continue };
-        let offsets = commits_after(disk, segment, done)?;
-        read_commits(&*file, &offsets, threads)?
-            .into_iter()
-            .try_for_each(|steps| follow(steps, &mut done))?;
-        if done < end {
-            frame::scan(&*file, segment.name.marker, |frame| follow(steps_in(&frame), &mut done))?;
+    let is_needed = |segment: &LogSegment| done.get() < segment.until.min(until);
+    let read = |(segment, after): (&LogSegment, Position)| -> Result<_> {
+        let Some(file) = disk.open(&segment.name.to_string())? else { return Ok(None) };
+        let steps = read_commits(&*file, &commits_after(disk, segment, after)?, threads.div_ceil(2))?;
+        Ok(Some((file, steps)))
+    };
+    let needed = segments.iter().filter(|segment| is_needed(segment)).map(|segment| (segment, done.get()));
+    parallel::ahead(threads.min(SEGMENTS_AT_ONCE), needed, read, |(segment, _), read| -> Result<()> {
+        // An earlier segment may have had all that this one was read for.
+        let Some((file, steps)) = (if is_needed(segment) { read? } else { None }) else { return Ok(()) };
+        steps.into_iter().try_for_each(&mut follow)?;
+        if is_needed(segment) {
+            frame::scan(&*file, segment.name.marker, |frame| follow(steps_in(&frame)))?;
         }
         // The newest is about to be searched for the requests that clients send again.
-        if done < until {
+        if done.get() < until {
             file.advise(Advice::Done);
         }
-    }
-    Ok(done == until)
+        Ok(())
+    })?;
+    Ok(done.get() == until)
 }
 
 /// The steps of a commit. Any other frame has none.

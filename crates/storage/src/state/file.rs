@@ -188,6 +188,7 @@ impl StateFile {
     /// Writes a flush's pages, or only their hashes where writes are deferred. Once this returns, they can be read back.
     /// The log must have been [followed](Self::follow_log) as far as the flush.
     pub fn flush(&mut self, flush: &Flush) -> Result<()> {
+        debug_assert!(self.marks.is_some(), "no flush lands on the pages of a state sync");
         if let Some(write_back) = &mut self.write_back
             && let Writes::Deferred { words_per_page } = write_back.writes
         {
@@ -238,6 +239,7 @@ impl StateFile {
         while let Some(write_back) = &mut self.write_back {
             let (written, marks) = (write_back.write_next(&self.pages)?, Some(write_back.marks));
             let Some(written) = written else {
+                debug_assert!(marks.map(|marks| marks.oldest()) >= self.redo_from(), "watermarks only rise");
                 return if marks == self.marks { Ok(()) } else { self.save(marks) };
             };
             self.unsynced_pages += written;
@@ -253,6 +255,7 @@ impl StateFile {
 
     /// Puts the ascending words of one chunk into the file, with the hashes of their pages.
     pub fn rewrite(&mut self, words: &[Word], buffer: &mut ChunkBuffer) -> Result<()> {
+        debug_assert!(self.marks.is_none(), "a file that state sync writes has no watermarks");
         self.unsynced_pages += self.pages.write_and_hash(words, buffer)?;
         self.settle()
     }

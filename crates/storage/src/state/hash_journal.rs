@@ -94,6 +94,7 @@ impl HashJournal {
         let Some(Writer { batch_hashes, file: open, waiting, span }) = &mut self.writer else {
             return Ok(());
         };
+        debug_assert!(until >= span.end, "blocks come in order");
         waiting.extend_from_slice(hashes);
         span.end = until;
         if waiting.len() <= *batch_hashes {

@@ -24,12 +24,7 @@ impl<V, const WIDTH: u64> Default for Latest<V, WIDTH> {
 impl<V: Copy, const WIDTH: u64> Latest<V, WIDTH> {
     /// Notes a write that is later than all before it.
     pub fn set(&mut self, address: u64, value: V) {
-        let writes = self.0.entry(address / WIDTH).or_default();
-        if writes.len() == writes.capacity() {
-            keep_latest(writes);
-            writes.reserve_exact(writes.len().max(MIN_GROWTH));
-        }
-        writes.push(((address % WIDTH) as u32, value));
+        push_latest(self.0.entry(address / WIDTH).or_default(), ((address % WIDTH) as u32, value));
     }
 
     /// The buckets, by ascending address.
@@ -47,6 +42,15 @@ impl<V: Copy> Bucket<V> {
         keep_latest(&mut self.writes);
         self.writes.into_iter().map(move |(offset, value)| (self.first + u64::from(offset), value))
     }
+}
+
+/// Adds a write that is later than all before it. If that needs more memory, it first drops those that have been overwritten.
+pub fn push_latest<A: Ord + Copy, V: Copy>(writes: &mut Vec<(A, V)>, write: (A, V)) {
+    if writes.len() == writes.capacity() {
+        keep_latest(writes);
+        writes.reserve_exact(writes.len().max(MIN_GROWTH));
+    }
+    writes.push(write);
 }
 
 /// Sorts writes, which are oldest first, by their address, and keeps only the last to each.

@@ -1,4 +1,4 @@
-//! The state file: the ledger's pages and their hashes, written in place. `docs/state.md` gives the design.
+//! The state file: the ledger's pages and their hashes, written in place. `docs/internals/state.md` gives the design.
 //!
 //! The log is the write-ahead log of this file. Each commit records its *effects*, the new values of the words that
 //! it changed, and applying them again is harmless. The file's *watermarks* say from where they must be redone.

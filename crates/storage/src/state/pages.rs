@@ -164,6 +164,7 @@ impl Pages {
         ChunkBuffer(buffer): &mut ChunkBuffer,
         mut written: impl FnMut(&[Word], &[Page]) -> Result<()>,
     ) -> Result<usize> {
+        debug_assert!(words.is_sorted_by_key(|word| word.0), "the words ascend");
         self.announce_words(words);
         for words in stretches(words) {
             let (first, pages) = (words[0].0, &mut buffer[..length(words)]);
@@ -263,6 +264,7 @@ impl Pages {
     /// A hash is a small part of a block of its file, which the system reads and writes whole in any case. So hashes in
     /// the same or in adjacent blocks share one read and one write.
     pub fn write_hashes(&self, hashes: &[(PageIndex, Hash)]) -> Result<()> {
+        debug_assert!(hashes.is_sorted_by_key(|(page, _)| *page), "the pages ascend");
         let block = |page: PageIndex| page.0 / HASHES_PER_BLOCK;
         let runs = || {
             let together = |a: PageIndex, b: PageIndex| {

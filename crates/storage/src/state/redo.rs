@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use epochal_ledger::{Effects, Ledger, PageIndex, Tip, page_hashes};
+use epochal_ledger::{Effects, Ledger, PageIndex, RootBuilder, Tip, page_hashes};
 use epochal_protocol::{Hash, Position};
 use rustc_hash::FxHashSet;
 
@@ -17,6 +17,12 @@ use crate::state::effects::{self, LogSegment};
 use crate::state::file::StateFile;
 use crate::state::pages::{PAGES_AT_ONCE, Pages};
 use crate::state::watermarks::Watermarks;
+
+/// So many changed pages go into the tree together, which bounds the memory for undoing that.
+const CHANGED_AT_ONCE: usize = 1 << 16;
+/// So many pages are read and then hashed. Their buffer stays in the processor's cache, and the allocator does not give it back to the
+/// system between two reads.
+const HASHED_AT_ONCE: usize = 32;
 
 /// The inputs of one redo.
 pub struct Redo<'a> {
@@ -37,23 +43,30 @@ impl Redo<'_> {
         let (options, pages) = (self.dir.options(), &file.pages);
         tracing::debug!(from = self.marks.oldest().0, to = self.position().0, "redoing effects");
         let span = self.marks.hashes..self.position();
-        let restore =
-            || file.hash_journal.restore(self.dir.disk(), pages, span.clone(), options.redo_threads);
-        let (hashed, is_whole) = parallel::join(options.redo_threads, restore, || self.recall_words(pages));
+        // The tree needs no dirty word, so it is built while they are recalled.
+        let restore = || -> Result<_> {
+            let hashed =
+                file.hash_journal.restore(self.dir.disk(), pages, span.clone(), options.redo_threads)?;
+            Ok((hashed, self.saved_tree(pages)?))
+        };
+        let (restored, is_whole) = parallel::join(options.redo_threads, restore, || self.recall_words(pages));
         if !is_whole? {
             return Ok(None);
         }
-        let Some(changed) = self.hash_pages_changed_after(hashed?, pages)? else { return Ok(None) };
-        tracing::debug!("building the tree");
+        let (hashed, mut tree) = restored?;
+        let Some(changed) = self.hash_pages_changed_after(hashed, pages)? else { return Ok(None) };
         // A salvage tells rotten pages by their saved hashes, so none is replaced unless the page is known to be sound.
-        let mut ledger = self.open(file, &changed)?;
+        parallel::with_hashing_threads(options.redo_threads, || {
+            changed.chunks(CHANGED_AT_ONCE).for_each(|changed| tree.set(changed.iter().copied()))
+        });
+        let mut ledger = self.open(file, tree);
         if ledger.is_some() {
             pages.write_hashes(&changed)?;
         } else {
             tracing::warn!("the saved page hashes do not give the certified state root; hashing the pages");
             if pages.tree()?.root() == self.tip.ledger_head.state_root {
                 pages.rehash()?;
-                ledger = self.open(file, &[])?;
+                ledger = self.open(file, self.saved_tree(pages)?);
             } else {
                 for (page, hash) in changed {
                     if pages.is_filed_as_saved(page)? {
@@ -114,31 +127,24 @@ impl Redo<'_> {
         let mut hashes = vec![Hash::ZERO; stale.len()];
         let batches = pages.announced(stale.chunks(PAGES_AT_ONCE)).zip(hashes.chunks_mut(PAGES_AT_ONCE));
         parallel::for_each(self.dir.options().redo_threads, batches, |(batch, into)| {
-            into.copy_from_slice(&page_hashes(&pages.contents(batch)?));
+            for (part, into) in batch.chunks(HASHED_AT_ONCE).zip(into.chunks_mut(HASHED_AT_ONCE)) {
+                into.copy_from_slice(&page_hashes(&pages.contents(part)?));
+            }
             Result::<()>::Ok(())
         })?;
         Ok(is_whole.then(|| stale.into_iter().zip(hashes).collect()))
     }
 
-    /// Gives `None` unless the saved hashes, with those of the `changed` pages in place of theirs, make the tip's state root.
-    fn open(
-        &self,
-        StateFile { pages, .. }: &StateFile,
-        changed: &[(PageIndex, Hash)],
-    ) -> Result<Option<Ledger>> {
+    /// The tree of the pages' saved hashes.
+    fn saved_tree(&self, pages: &Pages) -> Result<RootBuilder> {
         let mut failure = Ok(());
-        let cache_bytes = self.dir.options().cache_bytes;
-        let ledger = parallel::with_hashing_threads(self.dir.options().redo_threads, || {
-            let (mut saved, mut changed) = (pages.hashes(&mut failure).peekable(), changed.iter().peekable());
-            let hashes = std::iter::from_fn(|| {
-                let Some(new) = changed.next_if(|new| saved.peek().is_none_or(|old| new.0 <= old.0)) else {
-                    return saved.next();
-                };
-                saved.next_if(|old| old.0 == new.0);
-                Some(*new)
-            });
-            Ledger::open(pages.clone(), hashes, self.tip.clone(), cache_bytes)
-        });
-        failure.map(|()| ledger.ok())
+        let build = || RootBuilder::of(pages.hashes(&mut failure));
+        let tree = parallel::with_hashing_threads(self.dir.options().redo_threads, build);
+        failure.map(|()| tree)
+    }
+
+    /// Gives `None` unless the tree has the tip's state root.
+    fn open(&self, StateFile { pages, .. }: &StateFile, tree: RootBuilder) -> Option<Ledger> {
+        Ledger::open_with_tree(pages.clone(), tree, self.tip.clone(), self.dir.options().cache_bytes).ok()
     }
 }

@@ -157,6 +157,7 @@ impl WriteBack {
     /// Turns the effects up to `to` into dirty words, instead of writing a flush's pages. It must go no further than the
     /// flush: a chunk that was drafted for a peer is read later, and must find its pages as they were.
     pub fn defer(&mut self, pages: &Pages, to: Position, words_per_page: u32) {
+        debug_assert!(to >= self.position, "flushes come in order");
         let due = std::iter::from_fn(|| self.unflushed.pop_front_if(|(until, _)| *until <= to));
         let (fresh, repeats) = pages.dirty.add(due.map(|(_, effects)| effects));
         self.owed += (fresh as f64 + repeats as f64 / REPEATS_PER_WORD) / f64::from(words_per_page);
@@ -165,6 +166,7 @@ impl WriteBack {
 
     /// The ledger has flushed every change up to `position`.
     pub fn flushed(&mut self, position: Position) {
+        debug_assert!(position >= self.marks.hashes, "watermarks only rise");
         self.marks.hashes = position;
         self.follow_flushes();
     }

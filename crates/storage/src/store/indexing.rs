@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use epochal_ledger::{Execution, PageIndex, RECORDS_PER_PAGE};
 use epochal_protocol::log_tree::Frontier;
@@ -78,6 +79,11 @@ impl Store {
 
     fn published(&self, from: Position, limit: usize, max_bytes: usize) -> Result<Option<ProvedEntries>> {
         public::proved_entries(&self.dir, &mut Reader::new(&self.dir), from, self.written(), limit, max_bytes)
+    }
+
+    /// Whether a state sync or a replay has begun since the last commit that had a proof.
+    pub fn is_catching_up(&self) -> bool {
+        self.is_catching_up.load(Ordering::Relaxed)
     }
 
     /// The owner of each of some ascending accounts, or `None` for one that the state's files do not show yet.

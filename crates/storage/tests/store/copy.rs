@@ -100,6 +100,19 @@ fn old_disk() -> FaultyDisk {
 }
 
 #[test]
+fn the_store_is_catching_up_from_the_start_of_a_copy_until_a_commit_has_a_proof() {
+    let ((server, effects), mut node) = (server(), Node::open(&old_disk()).unwrap());
+    assert!(!node.store.is_catching_up());
+    assert!(copy(&mut node, &server, &effects).unwrap() && node.store.is_catching_up());
+    let after = [None, Some(CHAIN.commit_proof(COPIED))].map(|commit_proof| {
+        let committed = epochal_storage::Committed { executions: Vec::new(), commit_proof };
+        node.run(Lane::Log, vec![Task::Commit(committed)]).unwrap();
+        node.store.is_catching_up()
+    });
+    assert_eq!(after, [true, false]);
+}
+
+#[test]
 fn a_power_loss_leaves_the_old_state_or_none_or_the_new_and_the_copy_can_be_repeated() {
     let (server, effects) = server();
     for start in [old_disk(), FaultyDisk::new(0)] {

@@ -137,6 +137,35 @@ fn a_segment_of_several_stripes_is_protected_a_stripe_at_a_time_and_mended_in_ea
 }
 
 #[test]
+fn a_segment_that_has_just_closed_is_not_read_whole_for_each_stripe_and_its_parity_has_no_rot() {
+    let disk = founded(0);
+    let mut node =
+        Node::open_with(&disk, Options { segment_bytes: 24 << 20, ..crate::node::options() }).unwrap();
+    let empty = |_| Task::Commit(epochal_storage::Committed { executions: Vec::new(), commit_proof: None });
+    for height in 1.. {
+        protect(&node).unwrap();
+        node.run(Lane::Log, (0..8000).map(empty).collect()).unwrap();
+        node.run_to(height).unwrap();
+        node.run(Lane::Background, Vec::new()).unwrap();
+        if !closed_segments(&disk).is_empty() {
+            break;
+        }
+    }
+    let name = closed_segments(&disk).remove(0);
+    let sound = bytes(&disk, &name).unwrap();
+    assert!(disk.corrupt(&name, 10 << 20));
+    let before = disk.bytes_moved();
+    protect(&node).unwrap();
+    let passes = (disk.bytes_moved() - before) as f64 / sound.len() as f64;
+    assert!(passes < 6.0, "it was read {passes} times");
+    assert!(disk.corrupt(&name, 10 << 20));
+    assert!(node.serves_all(node.committed));
+    protect(&Node::open_with(&disk, Options { reads_back: true, ..crate::node::options() }).unwrap())
+        .unwrap();
+    assert!(bytes(&disk, &name) == Some(sound));
+}
+
+#[test]
 fn the_parity_of_a_checkpoint_that_an_operator_has_deleted_is_deleted_too() {
     let disk = protected();
     assert_eq!(named(&disk, &["parity-checkpoint-0000000002"]).len(), 1);

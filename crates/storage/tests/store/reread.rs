@@ -27,8 +27,13 @@ fn long_log() -> (FaultyDisk, Node, Position) {
 
 /// The same log, in segments of this size.
 pub fn long_log_in(segment_bytes: u64) -> (FaultyDisk, Node, Position) {
+    long_log_with(Options { segment_bytes, ..options() })
+}
+
+/// The same log, in a store with these settings.
+pub fn long_log_with(options: Options) -> (FaultyDisk, Node, Position) {
     let disk = founded(0);
-    let mut node = Node::open_with(&disk, Options { segment_bytes, ..options() }).unwrap();
+    let mut node = Node::open_with(&disk, options).unwrap();
     let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference: Reference::ZERO };
     let operation = Operation::Transfers { all_or_nothing: true, transfers: vec![transfer; 1000] };
     for block in 0..35 {

@@ -1,7 +1,7 @@
 """Send payments to an Epochal settlement log, and verify every answer.
 
-The Rust client inside this package verifies all that `docs/formats.md` specifies. The operations of operators
-and governors are in `epochal.operations`.
+The Rust client inside this package verifies all that `docs/reference/formats.md` specifies. The operations of
+operators and governors are in `epochal.operations`.
 """
 
 from .answers import AccountLimits, Allowance, Sequences, VerifiedBalance
@@ -80,6 +80,7 @@ from .operations import (
     Reject,
     Return,
     SetAllowance,
+    SetSignedOff,
     SettleNet,
     Transfer,
     Transfers,
@@ -195,6 +196,7 @@ __all__ = [
     "SequenceTaken",
     "Sequences",
     "SetAllowance",
+    "SetSignedOff",
     "SettleNet",
     "Signer",
     "SigningKey",

@@ -128,7 +128,7 @@ class _Added(Generic[T]):
 
 
 class Bundler(Generic[T]):
-    """Signs one sender's concurrent transfers together. `docs/paying.md` says how to recover from a crash.
+    """Signs one sender's concurrent transfers together. `docs/pay/rust.md` covers recovery from a crash.
 
     A transfer leaves at once if no bundle has for `interval` seconds, and otherwise when that time is up or
     its bundle is full. `store` gets the request, and your names for its transfers in the order of their

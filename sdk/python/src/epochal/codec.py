@@ -83,6 +83,13 @@ def fixed(size: int) -> Codec:
     return Codec(write, lambda reader: reader.take(size), f"{size}s")
 
 
+def signed(size: int) -> Codec:
+    return fixed(size).mapped(
+        lambda value: value.to_bytes(size, "little", signed=True),
+        lambda data: int.from_bytes(data, "little", signed=True),
+    )
+
+
 _COUNT = integer(4)
 BYTES = Codec(lambda value: _COUNT.write(len(value)) + value, lambda reader: reader.take(_COUNT.read(reader)))
 REST = Codec(bytes, lambda reader: reader.take(reader.left))
@@ -90,13 +97,8 @@ REST = Codec(bytes, lambda reader: reader.take(reader.left))
 U8 = Annotated[int, integer(1)]
 U32 = Annotated[int, integer(4)]
 U64 = Annotated[int, integer(8)]
-I128 = Annotated[
-    int,
-    fixed(16).mapped(
-        lambda value: value.to_bytes(16, "little", signed=True),
-        lambda data: int.from_bytes(data, "little", signed=True),
-    ),
-]
+I32 = Annotated[int, signed(4)]
+I128 = Annotated[int, signed(16)]
 Hash = Annotated[bytes, fixed(32)]
 Key = Annotated[bytes, fixed(32)]
 

@@ -1,9 +1,10 @@
-"""The directory of the members' listings. See `docs/formats.md`."""
+"""The directory of the members' listings. See `docs/reference/formats.md`."""
 
 import re
 from collections.abc import Collection
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
+from .business_days import SetCutoff
 from .codec import U32, U64, Key, require
 from .operations import ApiEndpoint, Currency, Overseer
 
@@ -30,6 +31,46 @@ class MemberListing:
     former_bics: tuple[FormerBic, ...]
 
 
+@dataclass(frozen=True)
+class LargestAmount:
+    currency: Currency
+    amount: U64
+    holds_only: bool
+
+
+@dataclass(frozen=True)
+class Participant:
+    """A bank that is no member, and is reached under its own BIC through its sponsor."""
+
+    bic: str
+    name: str
+    sponsor: U32
+    accounts: tuple[SettlementAccount, ...]
+    signed_off: bool
+
+
+@dataclass(frozen=True)
+class Assignment:
+    """The positions of the log at which an account was an indirect participant's."""
+
+    account: U64
+    bic: str
+    since: U64
+    until: U64 | None
+
+
+@dataclass(frozen=True)
+class Scheme:
+    """What the governors have set for payments between banks, and which banks take them."""
+
+    cutoffs: tuple[SetCutoff, ...] = ()
+    time_limit: U32 | None = None
+    largest_amounts: tuple[LargestAmount, ...] = ()
+    participants: tuple[Participant, ...] = ()
+    assignments: tuple[Assignment, ...] = ()
+    signed_off: tuple[U32, ...] = ()
+
+
 _UNLISTED = MemberListing(None, (), (), (), ())
 
 
@@ -42,24 +83,32 @@ class Directory:
     """By number. Later members have listed nothing."""
     removed: tuple[U32, ...] = ()
     """The members that other banks cannot pay, because they were removed or evicted."""
+    scheme: Scheme = field(default_factory=Scheme)
 
     def member_with(self, bic: str) -> int:
-        """The member that has a BIC, or `LookupError`. One of 8 characters is the same with `XXX` added."""
-        require(re.fullmatch("[A-Za-z0-9]{8}([A-Za-z0-9]{3})?", bic), f"{bic!r} is not a BIC, like BANKDEFF")
-        for member, listing in enumerate(self.members):
-            if listing.bic == bic.upper().ljust(11, "X"):
-                return member
-        raise LookupError(f"no member has the BIC {bic}")
+        """The member that has or sponsors a BIC, or `LookupError`. One of 8 characters gets `XXX` added."""
+        return self._reach(bic)[0]
 
     def account_of(self, bic: str, currency: str) -> int:
         """The account at which that bank is paid in a currency, or `LookupError`."""
-        member = self.member_with(bic)
+        member, accounts = self._reach(bic)
         if member in self.removed:
             raise LookupError(f"{bic} has been removed from the network, and cannot be paid")
-        for listed in self.members[member].accounts:
+        for listed in accounts:
             if listed.currency == currency:
                 return listed.account
         raise LookupError(f"{bic} has listed no settlement account in {currency}")
+
+    def _reach(self, bic: str) -> tuple[int, tuple[SettlementAccount, ...]]:
+        require(re.fullmatch("[A-Za-z0-9]{8}([A-Za-z0-9]{3})?", bic), f"{bic!r} is not a BIC, like BANKDEFF")
+        whole = bic.upper().ljust(11, "X")
+        for member, listing in enumerate(self.members):
+            if listing.bic == whole:
+                return member, listing.accounts
+        for participant in self.scheme.participants:
+            if participant.bic == whole:
+                return participant.sponsor, participant.accounts
+        raise LookupError(f"no member has the BIC {bic}")
 
     def _of_just(self, members: Collection[int]) -> "Directory":
         """The same with only these members' encryption keys."""

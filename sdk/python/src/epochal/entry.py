@@ -78,6 +78,12 @@ class Refusal(enum.StrEnum):
     BEHIND = enum.auto()
     KEYS_MOVED = enum.auto()
     TOO_MANY_KEY_BOOKS = enum.auto()
+    ABOVE_LARGEST_AMOUNT = enum.auto()
+    PAYEE_SIGNED_OFF = enum.auto()
+    INVALID_CUTOFF = enum.auto()
+    UNKNOWN_PARTICIPANT = enum.auto()
+    ACCOUNT_LISTED = enum.auto()
+    NO_NODE = enum.auto()
 
 
 @dataclass(frozen=True)

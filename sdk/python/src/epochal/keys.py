@@ -1,4 +1,4 @@
-"""Opens a key wherever the command keeps one. See `docs/keys.md`."""
+"""Opens a key wherever the command keeps one. See `docs/operate/keys.md`."""
 
 import os
 

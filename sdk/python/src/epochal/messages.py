@@ -67,6 +67,8 @@ class Function(_Variant):
     OPEN_DETAILS = enum.auto()
     PROOFS = enum.auto()
     VERIFY_ENTRIES = enum.auto()
+    CHECK_ENDPOINT = enum.auto()
+    DAY_OF = enum.auto()
 
 
 class Make(_Variant):

@@ -1,4 +1,4 @@
-"""What a request can ask for. `docs/ledger.md` says what each does."""
+"""What a request can ask for. `docs/reference/ledger.md` says what each does."""
 
 import enum
 import os
@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Annotated, get_args
 
+from .business_days import SetCutoff
 from .codec import REST, U8, U32, U64, Codec, Hash, Key, Reader, encode, fixed, read, require
 
 MAX_TRANSFERS = 1024
@@ -379,6 +380,43 @@ class SetTerm:
 
 
 @dataclass(frozen=True)
+class SetTimeLimit:
+    """Sets the longest that a hold between two banks lasts."""
+
+    seconds: U32 | None
+
+
+@dataclass(frozen=True)
+class SetLargestAmount:
+    """Sets the most that one payment between two banks may be for, in minor units."""
+
+    currency: Currency
+    amount: U64 | None
+    holds_only: bool = False
+
+
+@dataclass(frozen=True)
+class AddParticipant:
+    """Lets a member list accounts under the BIC of an indirect participant."""
+
+    sponsor: U32
+    bic: str
+    name: str
+
+
+@dataclass(frozen=True)
+class DropParticipant:
+    bic: str
+
+
+@dataclass(frozen=True)
+class AdmitWithoutNode:
+    name: str
+    operator_key: Key
+    operator_proof: Possession
+
+
+@dataclass(frozen=True)
 class Approve:
     motion: (
         Admit
@@ -403,6 +441,12 @@ class Approve:
         | SetOverseer
         | SetSpareStake
         | SetTerm
+        | SetCutoff
+        | SetTimeLimit
+        | SetLargestAmount
+        | AddParticipant
+        | DropParticipant
+        | AdmitWithoutNode
     )
 
 
@@ -827,6 +871,22 @@ class NameCosigner:
     cosigner: Key
 
 
+@dataclass(frozen=True)
+class SetParticipantAccounts:
+    """Replaces the accounts of an indirect participant that the member sponsors."""
+
+    bic: str
+    accounts: tuple[U64, ...]
+
+
+@dataclass(frozen=True)
+class SetSignedOff:
+    """Signs the sender's bank, or the indirect participant with that BIC, off or on."""
+
+    participant: str | None
+    signed_off: bool
+
+
 _Listing = SetEndpoints | SetSettlementAccounts | SetEncryptionKey | SetCredential | RevokeCredential
 _Banking = Detailed | Message | ProvePayment
 _Netting = Queue | Unqueue | SettleNet
@@ -870,4 +930,6 @@ Operation = (
     | Fence
     | CosignedAnswer
     | NameCosigner
+    | SetParticipantAccounts
+    | SetSignedOff
 )

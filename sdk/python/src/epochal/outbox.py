@@ -1,7 +1,7 @@
 """Paying under your own idempotency key, so that a rerun after a crash pays once.
 
 An outbox stores each signed request under its key before it is sent, and gives the same bytes whenever the
-key is used again. `docs/formats.md` gives the files, which the command and the other SDKs share.
+key is used again. `docs/reference/client-files.md` gives the files, which the other SDKs share.
 """
 
 from os import PathLike

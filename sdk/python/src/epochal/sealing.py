@@ -1,4 +1,7 @@
-"""Seals a payment's details to the two banks and the overseer, and opens them. See `docs/formats.md`."""
+"""Seals a payment's details to the two banks and the overseer, and opens them.
+
+See `docs/reference/formats.md`.
+"""
 
 from .codec import BYTES, U32, Hash, decode, encode
 from .directory import Directory

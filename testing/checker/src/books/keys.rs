@@ -120,7 +120,12 @@ impl Keys {
     /// Approvals are not counted here, so only a motion that should have been refused has an outcome of its own.
     fn follow_motion(&mut self, operation: Operation, logged: &Outcome) -> Option<Result<Outcome, Refusal>> {
         match (operation, logged) {
-            (Operation::Approve(Motion::Admit { operator_key, .. }), Outcome::Created(member)) => {
+            (
+                Operation::Approve(
+                    Motion::Admit { operator_key, .. } | Motion::AdmitWithoutNode { operator_key, .. },
+                ),
+                Outcome::Created(member),
+            ) => {
                 self.current.insert((MemberId(*member as u32), KeyRole::Operator), operator_key);
             }
             (Operation::Approve(Motion::UpholdKeyChange { member, replaces, key }), Outcome::Done) => {
@@ -155,7 +160,10 @@ fn unfit_key(request: &Request) -> Option<Refusal> {
             Operation::RotateOperatorKey { key, proof }
             | Operation::SetRecoveryKey { key, proof }
             | Operation::RecoverOperatorKey { key, proof }
-            | Operation::Approve(Motion::ReplaceGovernor { key, proof, .. }),
+            | Operation::Approve(
+                Motion::ReplaceGovernor { key, proof, .. }
+                | Motion::AdmitWithoutNode { operator_key: key, operator_proof: proof, .. },
+            ),
         ) => vec![(KeyUse::Signing, key, proof)],
         (_, Operation::Approve(Motion::Admit { operator_key, operator_proof, node_key, node_proof, .. })) => {
             vec![

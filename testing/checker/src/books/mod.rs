@@ -1,6 +1,6 @@
 //! A model of the ledger's money, keys and rules, which says what each entry of the log should have been.
 //!
-//! It is written from `docs/ledger.md`, and shares no code with the ledger. Every operation takes as much from one
+//! It is written from `docs/reference/ledger.md`, and shares no code with the ledger. Every operation takes as much from one
 //! place as it gives to another, or changes the supply by that much. So a ledger that agrees with it has balances,
 //! holds and stake that add up to the supply.
 
@@ -13,6 +13,7 @@ mod payments;
 mod queue;
 mod readers;
 mod returns;
+mod scheme;
 mod state;
 mod tags;
 mod timetable;
@@ -83,6 +84,7 @@ impl Books {
                 frozen: BTreeMap::new(),
                 shut_out: Default::default(),
                 mandates: Mandates::default(),
+                scheme: scheme::Scheme::default(),
                 now: genesis.ledger_head.time,
                 version: genesis.next_version,
             },
@@ -157,6 +159,17 @@ impl Books {
             | Content::DayEnd { .. }
             | Content::DisasterRecovery => Ok(()),
         };
+        if let Some((request, Outcome::Done)) =
+            entry.request().filter(|(request, _)| request.transfer_count() == 0)
+        {
+            let member = match request.id().sender {
+                Sender::Client(client) => self.state.member_of(client),
+                Sender::Operator(member) => Some(member),
+                _ => None,
+            };
+            self.timetable.follow_motion(&request.operation(), entry.time);
+            self.state.scheme.follow(member, request.operation());
+        }
         self.members.follow(entry);
         self.state.shut_out = self.members.shut_out();
         self.readers.follow(entry, self.state.version);
@@ -227,7 +240,7 @@ impl Books {
                     payments.batch(client, &transfers, all_or_nothing)?
                 }
                 Operation::Return { transfer, original } => {
-                    let pay = || payments.batch(client, &[transfer], false);
+                    let pay = || payments.pay_back(client, &transfer);
                     self.returns.pay_back(&self.state, client, (transfer, original), entry.position, pay)?
                 }
                 Operation::ProvePayment { index, entry: shown, .. } => {
@@ -246,7 +259,7 @@ impl Books {
                 Operation::CloseAccount { account } => payments.close(client, account)?,
                 Operation::Hold { transfer, counter, seconds } => {
                     let expires = holds::expiry(entry, seconds)?;
-                    payments.hold(client, transfer, counter, logged)?;
+                    let expires = expires.min(payments.hold(client, transfer, counter, logged)?);
                     self.holds.place(transfer, counter, expires, logged)?
                 }
                 Operation::Accept { hold, exchange } => {
@@ -261,6 +274,7 @@ impl Books {
                 }
                 Operation::Queue { transfer, seconds, others } => {
                     Payments::over(&self.state).allow(client, &transfer, None)?;
+                    payments.check_amount(&transfer, false)?;
                     let too_large = payments.first_too_large(&[&others[..], &[transfer]].concat());
                     payments::unless(too_large.is_some(), Refusal::Overflow)?;
                     self.queue.add(entry, client, transfer, seconds, &others, self.state.version);
@@ -274,6 +288,7 @@ impl Books {
                     }
                     Err(refused) => refused,
                 },
+                Operation::SetSignedOff { .. } => logged.clone(),
                 Operation::Fence => self.fences.outcome(entry.request().expect("it is a request").0.id()),
                 Operation::Message { from, to, .. } => payments.message(client, from, to)?,
                 _ => Outcome::Done,

@@ -46,7 +46,11 @@ impl<'a> Payments<'a> {
     ) -> Result<Outcome, Refusal> {
         let (owner, bank) = (self.get(id)?.owner, self.state.bank_of(id));
         unless(by != Sender::Client(owner) && Some(by) != bank.map(Sender::Operator), NotOwner)?;
-        unless(client == owner || self.state.member_of(client) != bank, UnknownClient)?;
+        if client == owner && matches!(by, Sender::Operator(_)) && self.state.version >= 4 {
+            self.draft.insert(id, Account { is_capped: caps.is_some(), ..self.get(id)? });
+        } else {
+            unless(client == owner || self.state.member_of(client) != bank, UnknownClient)?;
+        }
         self.mandates().allowances.insert((id, client), caps);
         Ok(Outcome::Done)
     }
@@ -157,13 +161,14 @@ impl<'a> Payments<'a> {
         self.post(&[(id, change, 0)])
     }
 
+    /// Returns the latest time at which the hold may expire.
     pub fn hold(
         &mut self,
         client: ClientId,
         transfer: Transfer,
         counter: Option<CounterTransfer>,
         logged: &Outcome,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Time, Refusal> {
         self.allow(
             client,
             &transfer,
@@ -171,10 +176,35 @@ impl<'a> Payments<'a> {
         )?;
         let amount = i128::from(transfer.amount);
         self.post(&[(transfer.from, -amount, amount), (transfer.to, 0, 0)])?;
-        let Some(counter) = counter else { return Ok(()) };
-        let source = self.get(counter.from)?;
-        unless(self.state.version < 3 && source.owner != self.get(transfer.to)?.owner, NotOwner)?;
-        unless(source.currency != self.get(counter.to)?.currency, CurrencyMismatch)
+        if let Some(counter) = counter {
+            let source = self.get(counter.from)?;
+            unless(self.state.version < 3 && source.owner != self.get(transfer.to)?.owner, NotOwner)?;
+            unless(source.currency != self.get(counter.to)?.currency, CurrencyMismatch)?;
+        }
+        let State { scheme, now, .. } = self.state;
+        if !self.state.is_between_banks(&transfer) {
+            return Ok(Time::NEVER);
+        }
+        // The quota is tested first.
+        unless(*logged == Outcome::Refused(QuotaExceeded), QuotaExceeded)?;
+        self.check_amount(&transfer, true)?;
+        unless(scheme.is_off(self.state.bank_of(transfer.to), transfer.to), PayeeSignedOff)?;
+        Ok(scheme.latest_expiry(*now))
+    }
+
+    pub fn check_amount(&self, transfer: &Transfer, is_hold: bool) -> Result<(), Refusal> {
+        let is_too_large =
+            self.state.scheme.is_too_large(self.get(transfer.from)?.currency, transfer.amount, is_hold);
+        unless(is_too_large && self.state.is_between_banks(transfer), AboveLargestAmount)
+    }
+
+    /// A return may be of any amount.
+    pub fn pay_back(&mut self, client: ClientId, transfer: &Transfer) -> Result<Outcome, Refusal> {
+        self.allow(client, transfer, None).and_then(|()| self.make(transfer)).map(|()| Outcome::Done)
+    }
+
+    fn make(&mut self, &Transfer { from, to, amount, .. }: &Transfer) -> Result<(), Refusal> {
+        self.post(&[(from, -i128::from(amount), 0), (to, amount.into(), 0)])
     }
 
     pub fn accept(
@@ -254,9 +284,10 @@ impl<'a> Payments<'a> {
     }
 
     fn pay(&mut self, client: ClientId, transfer: &Transfer) -> Result<(), Refusal> {
-        let (amount, before) = (i128::from(transfer.amount), self.mandates.clone());
+        let before = self.mandates.clone();
         self.allow(client, transfer, None)
-            .and_then(|()| self.post(&[(transfer.from, -amount, 0), (transfer.to, amount, 0)]))
+            .and_then(|()| self.check_amount(transfer, false))
+            .and_then(|()| self.make(transfer))
             .inspect_err(|_| self.mandates = before)
     }
 
@@ -273,8 +304,11 @@ impl<'a> Payments<'a> {
                 == Some(client)
                 && state.account(transfer.to).is_some_and(|payee| payee.owner == client)
         };
-        if payer.owner != client && !is_sweep() {
+        if (payer.owner != client || payer.is_capped) && !is_sweep() {
             self.mandates().draw(client, *transfer, hold)?;
+            if payer.owner != client && payer.is_capped {
+                self.mandates().draw(payer.owner, *transfer, hold)?;
+            }
         }
         if payer.needs_approval {
             self.mandates().use_approval(client, *transfer, state.now)?;

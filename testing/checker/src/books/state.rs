@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use epochal_protocol::{Account, AccountId, ClientId, Currency, CurrencyStatus, Freeze, MemberId, Time};
+use epochal_protocol::{
+    Account, AccountId, ClientId, Currency, CurrencyStatus, Freeze, MemberId, Time, Transfer,
+};
 
 use super::mandates::Mandates;
+use super::scheme::Scheme;
 use crate::{Accounts, Terms};
 
 /// All that a payment reads.
@@ -18,6 +21,7 @@ pub struct State {
     pub frozen: BTreeMap<MemberId, Freeze>,
     pub shut_out: BTreeSet<MemberId>,
     pub mandates: Mandates,
+    pub scheme: Scheme,
     /// The time of the entry that is being applied.
     pub now: Time,
     /// The protocol version of its epoch.
@@ -46,6 +50,10 @@ impl State {
 
     pub fn bank_of(&self, id: AccountId) -> Option<MemberId> {
         self.member_of(self.account(id)?.owner)
+    }
+
+    pub fn is_between_banks(&self, transfer: &Transfer) -> bool {
+        self.bank_of(transfer.from) != self.bank_of(transfer.to)
     }
 
     pub fn member_freeze(&self, client: ClientId) -> Freeze {

@@ -1,20 +1,36 @@
 //! When the ledger must make entries of its own: at the end of each day, and as holds expire.
 
-use epochal_protocol::{Content, Entry, HoldId, Time};
+use epochal_protocol::{BusinessDays, Content, Entry, HoldId, Motion, Operation, Time};
 
 const EXPIRIES_PER_BLOCK: usize = 512;
 
 pub struct Timetable {
-    day_us: u64,
+    /// The rule of which day a time is in is the protocol's own. The command's tests hold it against a database of time zones.
+    days: BusinessDays,
     cutoff: Time,
     /// The time of the latest entry, and how many holds have expired at that time.
     block: (Time, usize),
 }
 
+fn next_cutoff(days: &BusinessDays, time: Time) -> Time {
+    let day_us = days.day_seconds * 1_000_000;
+    if days.changes.is_empty() { Time((time.0 / day_us + 1) * day_us) } else { days.day_of(time).period.end }
+}
+
 impl Timetable {
     pub fn new(day_seconds: u64, genesis: Time) -> Self {
-        let day_us = day_seconds * 1_000_000;
-        Self { day_us, cutoff: Time((genesis.0 / day_us + 1) * day_us), block: (genesis, 0) }
+        let days = BusinessDays { day_seconds, ..BusinessDays::in_utc(0) };
+        Self { cutoff: next_cutoff(&days, genesis), days, block: (genesis, 0) }
+    }
+
+    /// Follows a request that was done at this time.
+    pub fn follow_motion(&mut self, operation: &Operation, now: Time) {
+        if let Operation::Approve(Motion::SetCutoff(change)) = operation {
+            self.days.changes.retain(|other| other.from != change.from);
+            self.days.changes.push(change.clone());
+            self.days.changes.sort_by_key(|it| it.from);
+            self.cutoff = next_cutoff(&self.days, now);
+        }
     }
 
     /// Checks that the entry is the one that is due, if any is. `first_due` is the open hold that expires first.
@@ -24,7 +40,7 @@ impl Timetable {
         }
         let cutoff = self.cutoff;
         if entry.time >= cutoff {
-            self.cutoff = Time((entry.time.0 / self.day_us + 1) * self.day_us);
+            self.cutoff = next_cutoff(&self.days, entry.time);
             let is_day_end = entry.content == Content::DayEnd { cutoff };
             return is_day_end
                 .then_some(())

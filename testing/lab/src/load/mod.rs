@@ -11,6 +11,7 @@ mod shard;
 mod together;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,8 +83,18 @@ pub fn threads_for_busiest_client(plan: &Plan) -> usize {
 }
 
 impl Load {
-    /// Signs this host's share of the trace, on every core.
-    pub fn prepare(plan: Arc<Plan>, host: usize, network: Network, threads: Vec<Handle>) -> Self {
+    /// Signs this host's share of the trace, on every core. The clients of each site have its `routes`, and judge validators
+    /// together, as those of one program would.
+    pub fn prepare(
+        plan: Arc<Plan>,
+        host: usize,
+        network: Network,
+        routes: Vec<BTreeMap<String, SocketAddr>>,
+        threads: Vec<Handle>,
+    ) -> Self {
+        let at_site =
+            |routes: BTreeMap<_, _>| if routes.is_empty() { network.clone() } else { network.routed(routes) };
+        let networks = Vec::from_iter(routes.into_iter().map(at_site));
         let shard_of = deal(&plan, host, threads.len());
         let (shares, mut homes) = (plan.scenario.share_clients, BTreeMap::new());
         let ours = (0..).map(ClientId).zip(&shard_of).filter_map(|(client, shard)| shard.map(|_| client));
@@ -94,7 +105,7 @@ impl Load {
         let sign = |(shard, thread)| {
             let is_ours = |client: ClientId| shard_of[client.0 as usize] == Some(shard);
             let group = |client: ClientId| if shares { home_of(client) } else { client.0 };
-            let shard = Shard::prepare(&plan, is_ours, group, &network, thread);
+            let shard = Shard::prepare(&plan, is_ours, group, &networks, thread);
             if plan.scenario.bulk {
                 shard.sort_into_lanes(home_of);
             }

@@ -62,11 +62,12 @@ struct Offering {
 
 impl Shard {
     /// Signs the requests of the clients that are `ours`. Those that are in one `group` share a client of the SDK.
+    /// There is a network for each site.
     pub fn prepare(
         plan: &Plan,
         ours: impl Fn(ClientId) -> bool,
         group: impl Fn(ClientId) -> u32,
-        network: &Network,
+        networks: &[Network],
         thread: Handle,
     ) -> Arc<Self> {
         let clients = plan.population().clients;
@@ -76,7 +77,7 @@ impl Shard {
         ids.iter().zip(0..).for_each(|(id, place)| places[id.0 as usize] = Some(place));
         let steps =
             plan.workload.trace.ours.iter().filter_map(|step| Some((places[step.client.0 as usize]?, step)));
-        let (cues, transfers) = script::write(steps, &keys, &plan.scenario, network.id());
+        let (cues, transfers) = script::write(steps, &keys, &plan.scenario, networks[0].id());
 
         // Growing under the lock would stall the shard in mid-run.
         let lags_us = Vec::with_capacity(cues.len());
@@ -88,6 +89,7 @@ impl Shard {
 
         let mut clients = BTreeMap::new();
         let payer = |(place, (id, key)): (usize, (ClientId, SecretKey))| {
+            let network = &networks[plan.layout.site_of_client(id) as usize];
             let open = || {
                 let (endpoints, options) =
                     plan.bank_of(id).map(|bank| access::profile(plan, bank)).unwrap_or_default();

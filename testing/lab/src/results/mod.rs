@@ -6,6 +6,7 @@ mod leaders;
 mod report;
 mod summary;
 mod tables;
+mod time;
 mod waits;
 
 use std::fs;
@@ -24,8 +25,15 @@ use crate::spool::Spool;
 
 /// Removes what an earlier run left, which would otherwise pass for the results of one that did not finish.
 pub fn remove_earlier(out: &Path) {
-    let results =
-        ["summary.json", "report.html", "transfers.csv", "reads.csv", "timeline.csv", "validators.csv"];
+    let results = [
+        "summary.json",
+        "report.html",
+        "transfers.csv",
+        "reads.csv",
+        "timeline.csv",
+        "validators.csv",
+        "time.md",
+    ];
     for name in results.into_iter().chain([records::RECORDS, records::LOG, records::OFFERS]) {
         _ = fs::remove_file(out.join(name));
     }
@@ -65,6 +73,7 @@ pub fn judge(Gathered { mut records, log, offers }: Gathered, out: &Path, brief:
     let summary = Summary::new(&records, &history, &mut load, &waits, violations)?;
     tables::write_timeline(&waits, out)?;
     tables::write_validators(&records, &history, out)?;
+    time::write(&records, &history, &waits, out)?;
     fs::write(out.join("network.json"), serde_json::to_string(&records.population)? + "\n")?;
     fs::write(out.join("report.html"), report::render(&summary, &waits))?;
     let line = serde_json::to_string(&summary)?;

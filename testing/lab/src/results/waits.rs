@@ -77,9 +77,17 @@ impl Waits {
 
     /// The highest p99 of any ten seconds that start on a whole second.
     pub fn worst_window_p99(&self) -> f64 {
+        self.worst_window().1
+    }
+
+    /// Those ten seconds, and their p99.
+    pub fn worst_window(&self) -> (Range<i64>, f64) {
         let starts =
             (0..=(self.length_us - WINDOW_US).max(0) / SECOND).into_par_iter().map(|start| start * SECOND);
-        starts.map(|start| self.percentiles(start..start + WINDOW_US + 1).p99).reduce(|| f64::NAN, f64::max)
+        let windows = starts.map(|start| (start, self.percentiles(start..start + WINDOW_US + 1).p99));
+        let worst = windows.filter(|(_, p99)| !p99.is_nan()).max_by(|one, other| one.1.total_cmp(&other.1));
+        let (start, p99) = worst.unwrap_or((0, f64::NAN));
+        (start..self.length_us.min(start + WINDOW_US), p99)
     }
 
     /// The longest time with no new receipt anywhere, among the gaps that reach into `span`. In milliseconds.

@@ -252,7 +252,9 @@ impl Action {
             "wipe" => Self::Wipe(files()?),
             "backup" => files().map(|_| Self::Backup(part))?,
             "restore" => Self::Restore(files()?),
-            _ if part == Part::Cosigner => bail!("`{name}` is not an action; docs/lab.md lists them"),
+            _ if part == Part::Cosigner => {
+                bail!("`{name}` is not an action; docs/internals/lab.md lists them")
+            }
             "upgrade" => Self::Upgrade { down_ms: number("value", value)? },
             "downgrade" => Self::Downgrade { down_ms: number("value", value)? },
             "isolate" => Self::Isolate,
@@ -264,7 +266,7 @@ impl Action {
             "close-epoch" => Self::CloseEpoch,
             "spare-stake" => Self::SpareStake { stake: stake()? },
             "lie" => Self::Lie(value.parse().map_err(Error::msg)?),
-            _ => bail!("`{name}` is not an action; docs/lab.md lists them"),
+            _ => bail!("`{name}` is not an action; docs/internals/lab.md lists them"),
         })
     }
 }

@@ -113,9 +113,9 @@ fn remembers(safety: &Safety, epoch: Epoch, signed: &Signed) -> bool {
         }
         Signed::Proposal(proposal) => {
             let place = (proposal.header.epoch, proposal.header.view);
-            // A node that finds the checkpoint signed gives up the next epoch's first view.
+            // A node that finds the close on record gives up the next epoch's first view.
             in_view(place, safety.has_lost_term())
-                || (place == (epoch.next(), View(1)) && safety.signed_checkpoint().is_some())
+                || (place == (epoch.next(), View(1)) && safety.has_recorded_close())
         }
         Signed::Timeout(timeout) => in_view((timeout.epoch, timeout.view), safety.has_timed_out()),
         Signed::Checkpoint { epoch: closed, digest, .. } => {

@@ -334,7 +334,8 @@ impl SafetyChecker {
         if let Some(before) =
             signing_history.vote.filter(|before| (before.epoch, before.view) == (epoch, view))
         {
-            object(self.descends(vote_data.block, before.block), "does not descend from the vote before")?;
+            let follows = justify.rank() >= before.rank() || self.descends(vote_data.block, before.block);
+            object(follows, "does not descend from the vote before, and has a lower justify")?;
             object(!before.last, "follows a vote for a last block")?;
         }
         let own_view = || self.ancestry(vote_data.block).take_while(|(_, header)| header.view == view);

@@ -1,4 +1,4 @@
-//! A node's executor thread and its page readers.
+//! A node's executor thread, its page readers and a hasher.
 //!
 //! A turn is run when the thread takes it up, and its outputs are held back until its time has been served. The
 //! replica goes on meanwhile, so roll-backs, handovers and crashes all meet blocks that are still being executed.
@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use epochal_protocol::meter;
-use epochal_replica::{Event, Executor, ExecutorInput, ExecutorOutput, Fetch};
+use epochal_replica::{Event, Executor, ExecutorInput, ExecutorOutput, Fetch, HashJob, Hashed};
 
 use crate::world::SimEvent;
 use crate::{MachineId, World};
@@ -24,6 +24,10 @@ pub(crate) enum ExecutorEvent {
     TurnTaken(Vec<ExecutorOutput>),
     /// A page reader gets to this fetch. The file may have changed since it was issued.
     Read(Fetch),
+    /// A hasher gets to this job, which the executor may have done itself by now.
+    Hash(HashJob),
+    /// A hasher has served the time of its job.
+    Hashed(Hashed),
 }
 
 impl World {
@@ -58,6 +62,15 @@ impl World {
         self.event_queue.add(done, SimEvent::Executor { id, incarnation, event });
     }
 
+    fn start_hashing(&mut self, id: MachineId, incarnation: u64, job: HashJob) {
+        if self.plan.hardware.is_some() {
+            let (hashed, noted) = meter::measure(|| job.run());
+            return self.spend_hashing(id, &noted, Box::new(ExecutorEvent::Hashed(hashed)));
+        }
+        let (taken, event) = (self.now + self.draw_execution_time(), Box::new(ExecutorEvent::Hash(job)));
+        self.event_queue.add(taken, SimEvent::Executor { id, incarnation, event });
+    }
+
     fn draw_execution_time(&mut self) -> Duration {
         let is_stall = self.rng.percent(self.plan.execution_stalls);
         self.rng.about(if is_stall {
@@ -74,6 +87,7 @@ impl World {
                 for output in outputs {
                     match output {
                         ExecutorOutput::Report(report) => self.post(id, incarnation, Event::Report(report)),
+                        ExecutorOutput::Hash(job) => self.start_hashing(id, incarnation, job),
                         ExecutorOutput::Fetch(fetch) => {
                             let delay = self.rng.about(self.plan.execution) + self.machines[id].page_delay;
                             let event = Box::new(ExecutorEvent::Read(fetch));
@@ -87,6 +101,8 @@ impl World {
                 self.coverage.note("fetched pages ahead");
                 self.give_executor(id, ExecutorInput::Fetched(fetch.run()));
             }
+            ExecutorEvent::Hash(job) => self.give_executor(id, ExecutorInput::Hashed(job.run())),
+            ExecutorEvent::Hashed(hashed) => self.give_executor(id, ExecutorInput::Hashed(hashed)),
         }
         self.feed_executor(id);
     }

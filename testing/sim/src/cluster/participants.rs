@@ -161,7 +161,7 @@ impl Participants {
             tags: None,
             predecessor: None,
             term_seconds: Some(plan.term_seconds),
-            directory: GenesisDirectory { overseer: None, members },
+            directory: GenesisDirectory { members, ..Default::default() },
             rules,
             governors: vec![self.governor.public()],
             governor_threshold: 1,

@@ -101,6 +101,7 @@ fn large_plan(seed: u64, seats: usize) -> Plan {
             ingress_mbit: rng.one_of([100, 1_000]),
             disk_mb: rng.one_of([100, 1_000]),
             sync: rng.about(plan.disk / 2),
+            steal_percent: 0,
         };
         let kinds = (0..5).map(host).collect();
         let round_trips = RoundTrips::even(3, rng.one_of([Duration::ZERO, ms(20), ms(80)]));

@@ -1,4 +1,4 @@
-//! An adversary that searches. `docs/simulator.md` is the guide.
+//! An adversary that searches. `docs/internals/simulator.md` is the guide.
 //!
 //! One adversary controls all the Byzantine stake and its observers. A [`Strategy`] tells it what to do, in general
 //! moves. A [`Trial`] runs one strategy against real replicas, and a [`Search`] breeds the strategies that did most harm.

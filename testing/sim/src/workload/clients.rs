@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochal_protocol::{
-    AccountId, Checkpoint, ClientId, CommitProof, Entry, LedgerHead, LightClient, Operation, Position,
+    AccountId, Checkpoint, ClientId, CommitProof, Entry, Epoch, LedgerHead, LightClient, Operation, Position,
     Reference, Request, RequestId, SecretKey, Sender, Sequence, Time, Transfer, TrustError,
 };
 use epochal_replica::{Call, CallError, CallId, ConnectionId, Event, Reply, Response};
@@ -327,6 +327,11 @@ impl World {
         self.clients.ops_begun
     }
 
+    /// Asks this node for the checkpoints from an epoch on, as an SDK's poll does. Any page ends the operation, even an empty one.
+    pub fn poll_checkpoints(&mut self, from: Epoch, at: MachineId) -> ClientOpId {
+        self.begin_op(0, Call::Checkpoints { from }, Some(at))
+    }
+
     pub(crate) fn on_client_event(&mut self, client_event: ClientEvent) -> Verdict {
         match client_event {
             ClientEvent::Load => {
@@ -442,7 +447,11 @@ impl World {
                         broken!(Committees, "a client refuses a checkpoint: {trust_error}")
                     })?;
                 }
-                self.call(from, number, call);
+                if matches!(call, Call::Checkpoints { .. }) {
+                    self.clients.ops.remove(&number);
+                } else {
+                    self.call(from, number, call);
+                }
                 return Ok(());
             }
             Ok(answer) => answer

@@ -283,7 +283,7 @@ fn no_leaver_is_released_on_the_strength_of_archives_that_have_lost_the_old_hist
     wait(&mut world, "the leaver is released", |world| is_released(world, 8))
 }
 
-/// No archive loses anything. The client has kept the sender and the sequence, as `docs/paying.md` tells it to.
+/// No archive loses anything. The client has kept the sender and the sequence, as `docs/pay/connecting.md` tells it to.
 #[test]
 fn a_receipt_is_still_found_by_its_request_once_its_entry_is_left_to_the_archives() -> Verdict {
     let mut world = with_archives(&three_archives())?;

@@ -197,7 +197,7 @@ fn one_corrupt_page_is_repaired_without_hashing_the_rest_of_the_state() -> Verdi
     run_until_whole(&mut world, 3)
 }
 
-/// The ratios are those of 400 GB at 30,000 transfers a second, as `docs/sizing.md` sets out.
+/// The ratios are those of 400 GB at 30,000 transfers a second, as `docs/operate/sizing.md` sets out.
 #[test]
 #[ignore = "takes a minute unless the signatures are toys"]
 fn a_join_under_uniform_writes_survives_pauses_kills_handovers_and_liars_and_fetches_the_state_once()

@@ -1,6 +1,6 @@
 //! Changing the committee, with crashes at every step.
 
-use epochal_protocol::{Epoch, Position};
+use epochal_protocol::{Entry, Epoch, Position};
 use epochal_replica::{Message, Role};
 use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
 
@@ -320,8 +320,8 @@ fn requests_reach_the_next_epochs_leader_while_the_checkpoint_is_being_signed() 
 }
 
 /// The leavers have committed the close, and only the newcomers have heard that its checkpoint is certified. So a quorum of
-/// the old committee answers m0's challenge, while the new one has been giving receipts for a second.
-fn is_denied_after_a_restart_as_the_epoch_ends(seed: u64) -> Verdict<bool> {
+/// the old committee would answer m0's challenge, while the new one has been giving receipts for a second. It returns one of those.
+fn old_committee_left_behind(seed: u64) -> Verdict<(World, Entry)> {
     let (tuning, link_faults) = (Default::default(), epochal_sim::LinkFaults::delay_only(ms(40)));
     let mut world = running(Plan { seed, tuning, link_faults, ..Plan::calm(&[25; 4]) })?;
     world.run_for(ms(37 * seed))?;
@@ -338,7 +338,11 @@ fn is_denied_after_a_restart_as_the_epoch_ends(seed: u64) -> Verdict<bool> {
     world.run_for(seconds(1))?;
     world.plan.load = None;
     world.stop_retrying();
+    Ok((world, entry))
+}
 
+fn is_denied_after_a_restart_as_the_epoch_ends(seed: u64) -> Verdict<bool> {
+    let (mut world, entry) = old_committee_left_behind(seed)?;
     world.crash(0, Crash::Kill);
     world.start(0)?;
     let before = world.coverage.count("client told NotFound");
@@ -355,6 +359,27 @@ fn is_denied_after_a_restart_as_the_epoch_ends(seed: u64) -> Verdict<bool> {
 fn a_validator_that_restarts_as_its_epoch_ends_does_not_deny_a_receipt_of_the_next() -> Verdict {
     let denials: Vec<_> = (0..8).map(is_denied_after_a_restart_as_the_epoch_ends).collect::<Verdict<_>>()?;
     assert_eq!(denials, [false; 8], "whether m0 denied a transfer that was saved before it started");
+    Ok(())
+}
+
+/// With an empty disk, it cannot even see that the last commit of its epoch was the close.
+#[test]
+fn a_validator_that_restarts_as_its_epoch_ends_does_not_say_that_the_epoch_goes_on() -> Verdict {
+    let says_so = |loses_data| -> Verdict<bool> {
+        let (mut world, _) = old_committee_left_behind(0)?;
+        world.crash(0, Crash::Kill);
+        if loses_data {
+            world.wipe(0);
+        }
+        world.start(0)?;
+        let poll = world.poll_checkpoints(Epoch(1), 0);
+        world.run_for(seconds(3))?;
+        let has_answered = world.is_finished(poll);
+        world.heal_network();
+        wait(&mut world, "m0 gives the checkpoint", |world| world.is_finished(poll))?;
+        Ok(has_answered)
+    };
+    assert_eq!([says_so(false)?, says_so(true)?], [false; 2]);
     Ok(())
 }
 

@@ -116,7 +116,7 @@ fn a_validator_that_finds_a_gap_stops_vouching_for_the_history_until_it_is_fille
     serves_every_receipt(&mut world, 1)
 }
 
-/// Each operator follows "Replace a disk" in `docs/runbooks.md`: one at a time, and the next only once the last is `voting` again.
+/// Each operator follows "Replace a disk" in `docs/operate/runbooks.md`: one at a time, and the next only once the last is `voting` again.
 /// Backfill is ten times as fast as the log grew, as it is at full scale.
 #[test]
 fn replacing_the_disks_one_at_a_time_loses_no_saved_entry() -> Verdict {

@@ -22,6 +22,7 @@ mod disaster_plans;
 mod execution;
 mod failed_views;
 mod fast_clocks;
+mod first_term;
 mod flow_control;
 mod halts;
 mod handover;

@@ -16,5 +16,6 @@ fn twenty_of_23_validators_that_restart_together_all_catch_up() -> Verdict {
     let report = Load::from_flags(&format!("{network} {load} {outage}")).run()?;
     assert_eq!((report.behind[7], report.behind.last(), report.unresolved()), (20, Some(&0), 0), "{report}");
     assert!(report.timeline.iter().all(|second| second.p99_ms < 1000.0), "{report}");
+    assert!(report.timeline.len() <= 7 + 16, "the laggards took turns at the front\n{report}");
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Blocks are relayed within each site, and Byzantine validators lie about sites and relay nothing.
 
-use epochal_sim::{Load, Report, Verdict};
+use epochal_sim::{Load, Report, Resource, Verdict};
 
 /// About the bytes of one transfer in a block.
 const TRANSFER_BYTES: f64 = 106.0;
@@ -41,6 +41,36 @@ fn a_transfer_crosses_to_each_site_about_twice_and_as_quickly_as_if_it_crossed_t
     Ok(())
 }
 
+/// Thirty-six seats under one leader, which has its own site carry every block abroad if it is allowed no `leader_bytes`.
+fn under_one_leader(leader_bytes: usize, flags: &str) -> Verdict<Report> {
+    let network = "--validators 36 --stakes 10 --round-trip-ms 80 --clients 200 --accounts 10000 --term 60";
+    let tuning = format!("--tune direct_bytes=0,pace_us=30000,leader_bytes={leader_bytes}");
+    let report = Load::from_flags(&format!("{network} {tuning} --warm-up 1 {flags}")).run()?;
+    assert_eq!(report.unresolved(), 0, "{report}");
+    Ok(report)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_leader_whose_link_is_too_thin_for_every_site_keeps_up_by_way_of_its_own() -> Verdict {
+    let load = "--rate 6000 --seconds 2 --link-mbit 30";
+    let (planned, direct) = (under_one_leader(0, load)?, under_one_leader(1 << 20, load)?);
+    let busiest = |report: &Report| report.utilisation[&Resource::Egress].busiest_second;
+    assert!(busiest(&planned) < 0.8 && busiest(&direct) > 0.95, "{planned}{direct}");
+    assert!(planned.whole.p99_ms < QUICK_MS && planned.views() == 1, "{planned}");
+    Ok(())
+}
+
+/// Each shard then needs two relays of which a quarter are silent, so most blocks reach no other site.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_quarter_of_the_relays_falling_silent_costs_a_leader_with_a_plan_one_short_wait() -> Verdict {
+    let liars = String::from_iter((1..36).step_by(4).map(|it| format!(" --event 500,lie,{it},silent-relay")));
+    let report = under_one_leader(0, &format!("--rate 1000 --seconds 4{liars}"))?;
+    assert!(report.whole.max_ms < 1000.0, "{report}");
+    Ok(())
+}
+
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn silent_relays_in_other_sites_are_passed_over() -> Verdict {
@@ -63,7 +93,6 @@ fn a_small_site_that_liars_have_taken_over_is_served_by_the_whole_committee() ->
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("R733", fails_with = "it was never quick for five seconds")]
 fn a_captured_site_does_not_relapse_where_leaders_rotate() -> Verdict {
     recovers_from_a_captured_site("--seed 4 --term 0")
 }

@@ -48,13 +48,13 @@ fn a_validator_that_is_slow_at_signatures_never_replays_and_votes_soon_once_it_i
 }
 
 fn need_the_slow_validator(seed: u64) -> Verdict {
-    let tuning = Tuning { confirm: Confirm::Always, ..Tuning::default() };
+    // It lags by one check at most, and must not replay even if that is more than it would fetch.
+    let tuning = Tuning { confirm: Confirm::Always, far_blocks: 6, ..Tuning::default() };
     let mut world = running(Plan { seed, tuning, load: None, ..Plan::calm(&[4, 32, 32, 32]) })?;
     let replays = world.coverage.count("ReplayBegan");
     let lag = outrun_the_slow_validator(&mut world)?;
-    assert!(lag > world.plan.tuning.far_blocks, "it lagged by only {lag} blocks");
+    assert!(lag > world.plan.tuning.far_blocks && lag < 32, "it lagged by {lag} blocks");
 
-    // The blocks that it must still check take it about two seconds.
     world.crash(3, Crash::Kill);
     let payment = world.pay(Some(1));
     world.run_until("the transfer is saved", seconds(3), |world| world.saved(payment).is_some())?;

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use epochal_protocol::{DEFAULT_TERM_SECONDS, Header, Motion, Proposal};
-use epochal_replica::{Activity, Grievance, Message, Status, Tuning};
+use epochal_replica::{Activity, Condition, Grievance, Message, Status, Tuning};
 use epochal_sim::{Attack, Crash, LinkFaults, Load, MachineId, Plan, Report, Verdict, World, ms, seconds};
 
 use crate::script::*;
@@ -210,13 +210,155 @@ fn a_leader_that_keeps_its_blocks_from_one_validator_loses_its_term() -> Verdict
 #[test]
 fn a_validator_that_has_timed_out_alone_soon_votes_again() -> Verdict {
     let mut world = calm(4, |plan| plan.load = None)?;
-    let [leads, hasty, _] = cast(&world);
+    let [leads, hasty, liar] = cast(&world);
     world.cut(leads, hasty);
-    let before = world.coverage.count("TimedOut");
+    let (Status { epoch, view, .. }, before) = (status(&world, hasty), world.coverage.count("TimedOut"));
+    // It takes a liar's second.
+    let condition = Condition { complains: true, ..Condition::default() };
+    world.slip(liar, hasty, Message::Condition { epoch, view, condition });
     wait(&mut world, "it times out", |world| world.coverage.count("TimedOut") > before)?;
     world.heal_network();
     world.run_until("the leader steps down", seconds(1), |world| leader(world, hasty) != leads)?;
     assert_eq!(world.coverage.count("objected: TimedOut"), 1);
+    Ok(())
+}
+
+/// Each misses blocks, finds its own requests late and its pings unanswered, and may need a replay.
+#[test]
+fn validators_that_stall_or_are_cut_off_one_after_another_unseat_nobody_and_vote_again() -> Verdict {
+    let mut world = calm(19, |plan| plan.load = Some(ms(20)))?;
+    // Some may have timed out as they started, on the first leader's word that it was not ready.
+    let Status { epoch, view, .. } = status(&world, 0);
+    let [first, objector, _] = cast(&world);
+    world.slip(objector, first, Message::Objection { epoch, view, grievance: Grievance::LateRequests });
+    world.run_for(seconds(3))?;
+    let (leads, before) = (leader(&world, 0), (status(&world, 0).view, world.coverage.count("TimedOut")));
+    let others = Vec::from_iter((1..19).map(|nth| (leads + nth) % 19));
+    for (nth, (&id, length)) in others.iter().zip([300, 300, 700, 700, 3000, 3000]).enumerate() {
+        world.pay(Some(id));
+        match nth % 2 {
+            0 => world.pause(id, ms(length)),
+            _ => world.lose_messages(Box::new(move |from, to, _| from == id || to == id)),
+        }
+        world.run_for(ms(length))?;
+        world.lose_messages(Box::new(|_, _, _| false));
+        world.run_for(ms(500))?;
+    }
+    // The quorum now needs all six.
+    others[12..].iter().for_each(|&id| world.crash(id, Crash::Kill));
+    settle(&mut world, Some(leads))?;
+    assert_eq!((status(&world, leads).view, world.coverage.count("TimedOut")), before, "{}", world.coverage);
+    Ok(())
+}
+
+/// Each spell is too short to use up its victim's patience.
+#[test]
+fn a_leader_that_leaves_a_small_bank_out_now_and_then_loses_its_term() -> Verdict {
+    let mut world = calm(19, |plan| plan.load = None)?;
+    let [censor, victim, _] = cast(&world);
+    for _ in 0..3 {
+        world.lose_messages(Box::new(move |from, to, message| {
+            (from, to) == (victim, censor) && message.forwarded().is_some()
+        }));
+        world.pay(Some(victim));
+        world.run_for(ms(600))?;
+        world.lose_messages(Box::new(|_, _, _| false));
+        world.run_for(seconds(1))?;
+    }
+    assert_ne!(leader(&world, victim), censor);
+    Ok(())
+}
+
+/// It can keep one slow seat saturated with requests that get no entries. With the liars, that is a blocking set.
+#[test]
+fn a_censor_that_places_nothing_cannot_hide_behind_a_saturated_seat() -> Verdict {
+    let mut world = calm(7, |plan| plan.load = None)?;
+    let (Status { epoch, view, .. }, [censor, liar, slow]) = (status(&world, 0), cast(&world));
+    let victim = (slow + 1) % 7;
+    world.attack(censor, &[Attack::Censor]);
+    let payment = world.pay(Some(victim));
+    let condition = Condition { is_saturated: true, ..Condition::default() };
+    for _ in 0..40 {
+        for from in [censor, liar, slow] {
+            world.slip(from, victim, Message::Condition { epoch, view, condition });
+        }
+        world.run_for(ms(50))?;
+    }
+    assert!(world.saved(payment).is_some(), "it has waited for two seconds");
+    Ok(())
+}
+
+/// With this added to each turn of its executor, a validator slowly falls behind the blocks, and now and then replays the log.
+const SWAMPING: Duration = ms(30);
+/// With this, it soon goes from one replay to the next.
+const DROWNING: Duration = ms(80);
+
+/// A network in which one validator's executor has this `delay`, and is a second behind. Also returns the leader and that validator.
+fn with_a_laggard(delay: Duration) -> Verdict<(World, [MachineId; 2])> {
+    let mut world = calm(7, |plan| plan.load = Some(ms(20)))?;
+    let [leads, slow, _] = cast(&world);
+    world.delay_execution(slow, delay);
+    wait(&mut world, "it is behind", |world| {
+        status(world, leads).time - status(world, slow).time >= seconds(1)
+    })?;
+    Ok((world, [leads, slow]))
+}
+
+fn leave_out_a_laggard(delay: Duration) -> Verdict {
+    let (mut world, [censor, victim]) = with_a_laggard(delay)?;
+    world.lose_messages(Box::new(move |from, to, message| {
+        (from, to) == (victim, censor) && message.forwarded().is_some()
+    }));
+    world.pay(Some(victim));
+    world.run_until("the censor steps down", seconds(20), |world| leader(world, censor) != censor)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_leader_that_leaves_out_a_validator_which_cannot_keep_up_loses_its_term() -> Verdict {
+    leave_out_a_laggard(SWAMPING)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("R1101", fails_with = "in vain until the censor steps down")]
+fn a_leader_that_leaves_out_what_a_replaying_validator_still_holds_loses_its_term() -> Verdict {
+    leave_out_a_laggard(DROWNING)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_validator_that_cannot_keep_up_unseats_no_leader_that_serves_it() -> Verdict {
+    for delay in [SWAMPING, DROWNING] {
+        let (mut world, [leads, slow]) = with_a_laggard(delay)?;
+        for _ in 0..40 {
+            world.pay(Some(slow));
+            world.run_for(ms(500))?;
+        }
+        assert_eq!(leader(&world, leads), leads, "{}", world.coverage);
+    }
+    Ok(())
+}
+
+/// By the rate of the few that are placed, it would seem to be waiting its turn for many seconds.
+#[test]
+fn a_large_request_that_is_lost_beside_a_trickle_is_sent_again_to_the_same_leader() -> Verdict {
+    let mut world = calm(19, |plan| plan.load = None)?;
+    let [leads, victim, _] = cast(&world);
+    world.lose_messages(Box::new(move |from, _, message| from == victim && message.forwarded().is_some()));
+    let lost = [(); 3].map(|()| {
+        let request = world.sign_ballast();
+        world.submit_ballast(request.clone(), victim);
+        request.id()
+    });
+    world.run_for(ms(100))?;
+    world.lose_messages(Box::new(|_, _, _| false));
+    for _ in 0..20 {
+        world.pay(Some(victim));
+        world.run_for(ms(100))?;
+    }
+    assert!(lost.into_iter().all(|id| world.saved(id).is_some()));
+    assert_eq!(leader(&world, victim), leads, "{}", world.coverage);
     Ok(())
 }
 
@@ -246,7 +388,7 @@ fn assert_is_voting(world: &mut World, needed: MachineId) -> Verdict {
     Ok(())
 }
 
-/// It replays, and cannot show that today's blocks descend from the last that it voted for. So it needs another view.
+/// It replays, and cannot show that today's blocks descend from the last that it voted for. Their justifies outrank that.
 #[test]
 fn a_validator_that_was_down_for_a_while_votes_again_within_a_second() -> Verdict {
     let mut world = calm(4, |_| ())?;
@@ -368,6 +510,39 @@ fn a_leader_that_cannot_keep_up_gives_way_and_the_network_stays_with_one_that_ca
     let report = surge("--burst 0:8:20000 --cpu-percent 1000 --event 0,starve,leader,3")?;
     assert!(report.coverage.count("Objected") > 0 && report.views() <= 3, "{report}");
     assert!(report.timeline[3..].iter().all(|second| second.p99_ms < 750.0), "{report}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn machines_that_are_faster_than_the_quorum_do_not_blame_the_leader_for_an_overload() -> Verdict {
+    let report = surge("--burst 0:8:40000 --stakes 10 --cpu-percent 2000,900 --drain 1")?;
+    assert!(report.unresolved() > 50_000, "that was no overload: {report}");
+    assert_eq!(report.coverage.count("Objected"), 0, "{report}");
+    Ok(())
+}
+
+/// The hosts differ in speed, and withhold from 2 to 44% of their processors' time. Messages cost as much as among 150.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn on_noisy_hosts_the_network_finds_a_good_leader_and_stays_with_it() -> Verdict {
+    let network = "--term 60 --validators 24 --round-trip-ms 80 --clients 200 --accounts 3000 --rate 1000";
+    let hosts = "--hosts 12 --threads 2 --message-us 120 --cpu-percent 100,150,200,120,170";
+    let noise = "--steal-percent 6,2,25,8,4,12,44,3,6,20,5";
+    let report = Load::from_flags(&format!("{network} {hosts} {noise} --warm-up 2 --seconds 30")).run()?;
+    assert_eq!(report.unresolved(), 0, "{report}");
+    assert!(report.views() <= 4, "the leader did not stay: {report}");
+    Ok(())
+}
+
+/// The beat is that of 150 seats.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_frozen_leader_keeps_the_worst_window_under_half_a_second() -> Verdict {
+    let network = "--term 60 --validators 36 --stakes 100 --round-trip-ms 80 --tune pace_us=36000";
+    let load = "--clients 500 --accounts 5000 --rate 1000 --warm-up 2 --seconds 10";
+    let report = Load::from_flags(&format!("{network} {load} --event 1000,pause,leader")).run()?;
+    assert!(report.timeouts > 0 && report.worst_window_p99_ms < 500.0, "{report}");
     Ok(())
 }
 

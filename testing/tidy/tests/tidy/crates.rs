@@ -1,4 +1,4 @@
-//! The crates are those that `docs/architecture.md` draws, and each depends on what it uses.
+//! The crates are those that `docs/internals/architecture.md` draws, and each depends on what it uses.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -9,7 +9,7 @@ use crate::workspace::{crates, home, is_in, root, sources};
 
 /// The drawing's crates from the top, and the other folders on its last line.
 fn drawn() -> (Vec<String>, Vec<String>) {
-    let text = fs::read_to_string(root().join("docs/architecture.md")).unwrap();
+    let text = fs::read_to_string(root().join("docs/internals/architecture.md")).unwrap();
     let mut lines = text.split("```").nth(1).unwrap().trim().lines();
     let name = |word: &str| word.trim_end_matches('/').to_owned();
     let folders = lines.next_back().unwrap().split_whitespace().map(name).collect();

@@ -9,17 +9,21 @@ use crate::workspace::root;
 
 const LANGUAGES: [&str; 8] = ["rs", "py", "java", "go", "js", "ts", "css", "proto"];
 
-/// The path and the text of each source file and script that no `.gitignore` excludes.
-pub fn source_files() -> Vec<(PathBuf, String)> {
+/// The path and the text of each text file that no `.gitignore` excludes.
+pub fn text_files() -> impl Iterator<Item = (PathBuf, String)> {
     let walk = WalkBuilder::new(root()).require_git(false).parents(false).git_global(false).build();
-    let files = Vec::from_iter(walk.filter_map(|entry| {
+    walk.filter_map(|entry| {
         let path = entry.ok()?.into_path();
-        let is_source = path.extension().map(|it| LANGUAGES.iter().any(|language| it == *language));
-        if is_source == Some(false) {
-            return None;
-        }
         let text = fs::read_to_string(&path).ok()?;
-        (is_source.is_some() || text.starts_with("#!")).then_some((path, text))
+        Some((path, text))
+    })
+}
+
+/// Those of them that are source files or scripts.
+pub fn source_files() -> Vec<(PathBuf, String)> {
+    let files = Vec::from_iter(text_files().filter(|(path, text)| match path.extension() {
+        Some(extension) => LANGUAGES.iter().any(|language| extension == *language),
+        None => text.starts_with("#!"),
     }));
     assert!(files.iter().any(|(path, _)| path.ends_with(file!())), "the walk missed this very file");
     files

@@ -20,11 +20,11 @@ fn each_known_issue_has_a_marked_test_and_each_mark_a_known_issue() {
         let marks = ["known_bug", "known bug"].into_iter().flat_map(|mark| text.split(mark).skip(1));
         marked.extend(marks.filter_map(|rest| name_at(rest.trim_start_matches(['(', '"', ' ', '\n']))));
     }
-    let page = fs::read_to_string(root().join("docs/known-issues.md")).unwrap();
+    let page = fs::read_to_string(root().join("docs/reference/known-issues.md")).unwrap();
     let listed = BTreeSet::from_iter(page.lines().filter_map(|row| name_at(row.strip_prefix("| [")?)));
     let [unlisted, unmarked] = [&marked - &listed, &listed - &marked];
     assert!(
         unlisted.is_empty() && unmarked.is_empty(),
-        "docs/known-issues.md lacks {unlisted:?}, and no test has {unmarked:?}"
+        "docs/reference/known-issues.md lacks {unlisted:?}, and no test has {unmarked:?}"
     );
 }

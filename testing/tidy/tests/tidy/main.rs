@@ -2,6 +2,7 @@
 
 mod circles;
 mod crates;
+mod documents;
 mod files;
 mod known_issues;
 mod sdk;

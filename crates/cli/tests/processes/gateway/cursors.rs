@@ -3,10 +3,11 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, thread};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
+use super::batches::{keyed, pay_all};
 use super::events::{receive, receiver};
-use super::harness::{Api, Banks, column, payment, text};
+use super::harness::{Api, Banks, column, payment, text, with};
 use super::postgres::Postgres;
 use crate::command::{fails, succeeds, until};
 
@@ -63,8 +64,99 @@ fn a_caller_whose_account_is_opened_later_gets_all_its_events() {
     assert_eq!(column(first.iter().chain(&rest), "amount"), ["1.00", "2.00", "3.00"]);
 }
 
+#[test]
+fn the_events_of_large_entries_come_from_the_store_as_from_memory_though_one_feed_was_followed_later() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let both = banks.caller("both", "clients = [0, 1]");
+    let mut gateway = banks.gateway_with(0, &format!("{}\nkey_file = 'keys'", postgres.setting()));
+    let reference = "7".repeat(32);
+    let order = |nth: usize| {
+        let order = payment("2", ["3", "10", "10"][nth % 3], "0.01");
+        keyed(nth, if nth % 5 < 2 { with(order, json!({ "reference": reference })) } else { order })
+    };
+    pay_all(&gateway.api(), "wait=60&mixed=true", &Vec::from_iter((0..700).map(order)));
+    transfer(&banks, 10, &["1.00"]);
+    gateway.api().events();
+    gateway.stop();
+
+    let read = |api: &Api, path: &str, limit: usize| {
+        let (mut all, mut after) = (Vec::new(), String::from("0"));
+        loop {
+            let page = api.get(200, &format!("{path}after={after}&limit={limit}"));
+            let events = page["events"].as_array().unwrap();
+            all.extend_from_slice(events);
+            if events.len() < limit {
+                return all;
+            }
+            after = text(&page["next"]).into();
+        }
+    };
+    let paths = ["/v1/events?".into(), format!("/v1/search?reference={reference}&")];
+    let fresh =
+        banks.gateway_with(0, &format!("store = 'empty'\nshares_client = true\nkey_file = 'own'\n{both}"));
+    let expected = paths.each_ref().map(|path| read(&fresh.as_caller("both"), path, 1000));
+    assert!(expected[0].len() > 1400 && expected[1].len() == 560);
+    let stored = banks.gateway_with(0, &format!("{}\nkey_file = 'keys'\n{both}", postgres.setting()));
+    for limit in [1000, 257, 37] {
+        assert!(
+            paths.each_ref().map(|path| read(&stored.as_caller("both"), path, limit)) == expected,
+            "{limit}"
+        );
+    }
+    let rows = postgres.sql("SELECT count(*) FROM epochal_gateway WHERE key LIKE 'E%'");
+    assert!(rows.parse::<u32>().unwrap() < 100, "{rows}");
+    assert_eq!(postgres.sql("SELECT bool_or(key LIKE 'x%') FROM epochal_gateway"), "t");
+}
+
+#[test]
+fn references_move_down_their_tree_while_the_server_allows_only_one_connection() {
+    let (banks, postgres) = (Banks::start_with("--no-gateway"), Postgres::new());
+    postgres.sql("CREATE ROLE clerk LOGIN; GRANT ALL ON SCHEMA public TO clerk");
+    let settings = format!("{}\nkey_file = 'keys'", postgres.setting().replace("bank@", "clerk@"));
+    let mut gateway = banks.gateway_with(0, &settings);
+    let reference = |nth: usize| format!("{nth:032x}");
+    let pay = |keys: std::ops::Range<usize>| {
+        let order =
+            |nth| keyed(nth, with(payment("2", "10", "0.01"), json!({ "reference": reference(nth) })));
+        pay_all(&gateway.api(), "wait=60", &Vec::from_iter(keys.map(order)));
+    };
+    pay(0..1);
+    until("the gateway has one connection", || {
+        let end_others = "ALTER ROLE clerk CONNECTION LIMIT 1; SELECT count(pg_terminate_backend(pid)) FROM \
+                          (SELECT pid FROM pg_stat_activity WHERE usename = 'clerk' OFFSET 1) AS others";
+        postgres.sql(end_others).ends_with('0')
+    });
+    let mut paid = 1;
+    let has_children = r"SELECT count(*) > 200 FROM epochal_gateway WHERE key LIKE 'x\001%'::bytea";
+    until("the root is emptied", || {
+        pay(paid..paid + 1000);
+        paid += 1000;
+        postgres.sql(has_children) == "t"
+    });
+    gateway.stop();
+    postgres.sql("ALTER ROLE clerk CONNECTION LIMIT -1");
+    gateway.start();
+    for nth in (0..paid).step_by(701) {
+        let found = gateway.api().get(200, &format!("/v1/search?reference={}", reference(nth)));
+        assert_eq!(found["events"].as_array().unwrap().len(), 1, "{nth}");
+    }
+}
+
+/// All the events, once the store has them. They may come from memory, but the list of holds waits for the store.
+fn stored_events(api: &Api) -> Vec<Value> {
+    let events = api.events();
+    api.get(200, "/v1/holds");
+    events
+}
+
 /// Lays the events out as format 1 did in a store that came to follow client 1 last. An event begins with its cursor, account and owner.
+///
+/// It first parts the rows that have both sides of a transfer.
 const TO_FORMAT_1: &str = r"
+    CREATE VIEW pairs AS SELECT * FROM epochal_gateway
+        WHERE CASE WHEN key LIKE 'E%' OR key LIKE 'r%' THEN get_byte(value, 0) <> get_byte(key, length(key) - 1) END;
+    INSERT INTO epochal_gateway SELECT set_byte(key, length(key) - 1, get_byte(value, 0)), substr(value, 1, length(value) / 2) FROM pairs;
+    UPDATE pairs SET value = substr(value, length(value) / 2 + 1);
     CREATE FUNCTION borsh(n bigint) RETURNS bytea RETURN set_byte(int8send(0), 0, n::int);
     CREATE TABLE old AS SELECT row_number() OVER (ORDER BY get_byte(value, 16), key) AS n, substr(key, 2) AS place, value AS event
         FROM epochal_gateway WHERE key LIKE 'E%';
@@ -108,9 +200,9 @@ fn each_number_that_format_1_gave_leads_to_the_events_after_it_and_any_other_is_
 fn a_number_is_refused_if_format_1_had_left_one_of_its_callers_feeds_behind() {
     let (banks, postgres) = (Banks::start(), Postgres::new());
     let with_both = format!("{}\n{}", postgres.setting(), banks.caller("both", "clients = [0, 1]"));
-    let number = banks.gateway_with(0, &with_both).as_caller("both").events().len();
+    let number = stored_events(&banks.gateway_with(0, &with_both).as_caller("both")).len();
     transfer(&banks, 10, &["1.00"]);
-    banks.gateway_with(0, &postgres.setting()).api().events();
+    stored_events(&banks.gateway_with(0, &postgres.setting()).api());
     postgres.sql(TO_FORMAT_1);
     let refusal =
         banks.gateway_with(0, &with_both).as_caller("both").get(400, &format!("/v1/events?after={number}"));
@@ -135,7 +227,7 @@ fn a_webhook_goes_on_from_its_number_though_the_upgrade_gives_it_an_account_or_a
     let (banks, postgres) = (Banks::start(), Postgres::new());
     transfer(&banks, 5, &["1.00", "2.00", "3.00"]);
     transfer(&banks, 10, &["8.00", "9.00"]);
-    let events = banks.gateway_with(0, &postgres.setting()).api().events();
+    let events = stored_events(&banks.gateway_with(0, &postgres.setting()).api());
     postgres.sql(TO_FORMAT_1);
     let (first, second) = (text(&events[events.len() - 7]["cursor"]), events.len() - 4);
     postgres.sql(&format!(

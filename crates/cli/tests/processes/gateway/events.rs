@@ -54,7 +54,7 @@ pub fn receive(banks: &Banks, listener: &TcpListener, status: u16) -> (String, S
 }
 
 /// Takes one post, checks its signature with OpenSSL, and returns its id and its body.
-fn take_post(banks: &Banks, listener: &TcpListener, status: u16) -> (String, Value) {
+pub fn take_post(banks: &Banks, listener: &TcpListener, status: u16) -> (String, Value) {
     let (mut socket, _) = eventually("a delivery", || listener.accept().ok());
     let mut reader = BufReader::new(socket.try_clone().unwrap());
     let lines = reader.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty());
@@ -77,16 +77,21 @@ fn take_post(banks: &Banks, listener: &TcpListener, status: u16) -> (String, Val
     (headers["webhook-id"].clone(), serde_json::from_str(&body).unwrap())
 }
 
-/// A receiver of account 5's events, and the settings of a gateway that posts to it.
-pub fn receiver(banks: &Banks, postgres: &Postgres) -> (TcpListener, String) {
+/// A receiver, and the setting of a webhook that posts to it and has these other fields.
+pub fn webhook(banks: &Banks, fields: &str) -> (TcpListener, String) {
     let listener = TcpListener::bind((own_address(), 0)).unwrap();
     listener.set_nonblocking(true).unwrap();
     shell::succeeds(shell::shell(
         banks.path(),
         &format!("echo whsec_$(printf '{SECRET}' | base64) > secret"),
     ));
-    let webhook =
-        format!("webhook = {{ url = 'http://{}', secret_file = 'secret' }}", listener.local_addr().unwrap());
+    let address = listener.local_addr().unwrap();
+    (listener, format!("webhook = {{ url = 'http://{address}', secret_file = 'secret'{fields} }}"))
+}
+
+/// A receiver of account 5's events, and the settings of a gateway that posts to it.
+pub fn receiver(banks: &Banks, postgres: &Postgres) -> (TcpListener, String) {
+    let (listener, webhook) = webhook(banks, "");
     let settings =
         format!("{}\n{}", postgres.setting(), banks.caller("cards", &format!("accounts = [5]\n{webhook}")));
     (listener, settings)

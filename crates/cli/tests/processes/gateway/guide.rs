@@ -1,4 +1,4 @@
-//! What `docs/gateway.md` shows, and what it says of keys.
+//! What `docs/pay/gateway.md` shows, and what it says of keys.
 
 use tempfile::TempDir;
 
@@ -13,7 +13,8 @@ pub const STOP_JOBS: &str = "trap 'kill $(jobs -p) 2> /dev/null || true' EXIT\n"
 fn the_guide_works() {
     let folder = TempDir::new().unwrap();
     let _localnet = localnet::start(folder.path());
-    let printed = succeeds(shell(folder.path(), &(STOP_JOBS.to_owned() + &blocks("docs/gateway.md", "sh"))));
+    let printed =
+        succeeds(shell(folder.path(), &(STOP_JOBS.to_owned() + &blocks("docs/pay/gateway.md", "sh"))));
     let balance = |account| command::json(folder.path(), &format!("balance {account}"))["balance"].take();
     assert_eq!([1, 2, 10].map(balance), [1_003_099, 997_000, 3_000], "{printed}");
     assert!(

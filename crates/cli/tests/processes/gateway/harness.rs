@@ -154,6 +154,14 @@ impl Gateway {
         self.start();
     }
 
+    /// Replaces some words of its configuration while it runs.
+    pub fn edit(&self, old: &str, new: &str) {
+        let config = self.folder.join(format!("{}.toml", self.host));
+        let text = fs::read_to_string(&config).unwrap();
+        assert!(text.contains(old), "{text}");
+        fs::write(config, text.replace(old, new)).unwrap();
+    }
+
     /// What it has printed since its first start.
     pub fn log(&self) -> String {
         fs::read_to_string(self.folder.join(format!("{}.log", self.host))).unwrap()
@@ -164,10 +172,17 @@ impl Gateway {
         self.api().send("/health", &[], None).unwrap().0 == 200
     }
 
+    /// All its metrics, as Prometheus reads them.
+    pub fn metrics(&self) -> String {
+        Api { url: format!("http://{}:17601", self.host), ..self.api() }
+            .send("/metrics", &[], None)
+            .unwrap()
+            .1
+    }
+
     /// The value of one of its metrics, named without the prefix.
     pub fn metric(&self, name: &str) -> u64 {
-        let admin = Api { url: format!("http://{}:17601", self.host), ..self.api() };
-        let (all, start) = (admin.send("/metrics", &[], None).unwrap().1, format!("epochal_gateway_{name} "));
+        let (all, start) = (self.metrics(), format!("epochal_gateway_{name} "));
         all.lines().find_map(|line| line.strip_prefix(&start)).unwrap().parse().unwrap()
     }
 
@@ -191,8 +206,7 @@ impl Gateway {
     }
 
     pub fn as_caller(&self, name: &str) -> Api {
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        Api { http, url: format!("http://{}:17600", self.host), token: token_of(name), timeout: DEADLINE }
+        Api::at(format!("http://{}:17600", self.host), name)
     }
 
     pub fn api(&self) -> Api {
@@ -210,6 +224,11 @@ pub struct Api {
 }
 
 impl Api {
+    pub fn at(url: String, caller: &str) -> Self {
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        Self { http, url, token: token_of(caller), timeout: DEADLINE }
+    }
+
     /// Posts the body, or gets the path if there is none. It fails only if no answer comes.
     pub fn send(
         &self,
@@ -221,8 +240,9 @@ impl Api {
         let request =
             body.map_or_else(|| self.http.get(&url), |body| self.http.post(&url).body(body.to_owned()));
         let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+        let request = if self.token.is_empty() { request } else { request.bearer_auth(&self.token) };
         RUNTIME.block_on(async {
-            let response = request.bearer_auth(&self.token).timeout(self.timeout).send().await?;
+            let response = request.timeout(self.timeout).send().await?;
             Ok((response.status().as_u16(), response.text().await?))
         })
     }

@@ -11,7 +11,7 @@ use epochal_protocol::{AccountId, ClientId, Operation, SecretKey, Sender, Sequen
 use serde_json::{Value, json};
 
 use super::harness::{Api, BICS, Banks, Gateway, column, payment, text, with};
-use super::postgres::Postgres;
+use super::staged::Staged;
 use crate::command::{DEADLINE, eventually, succeeds, until};
 
 pub const MESSAGES: &str = "/v1/iso20022/messages";
@@ -422,24 +422,26 @@ fn a_bank_that_passes_a_payment_on_under_its_uetr_can_ask_about_either_leg() {
 
 #[test]
 fn a_forgotten_return_that_settles_just_before_the_fence_is_not_reported_as_rejected() {
-    let ((banks, [_payer, mut payee], [a, b]), postgres) = (two_banks(), Postgres::new());
+    let (banks, [_payer, mut payee], [a, b]) = two_banks();
     assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
     assert_eq!(send(&b, &pacs002(&[uetr(1)], None)), "ACSC");
     let (settled, pay_back) = (inbox(&b).remove(1), pacs004("R-1", &uetr(1), "1.00"));
     banks.write("details", &pay_back);
     payee.kill();
 
-    let restored = banks.gateway_with(1, &format!("{}\nshares_client = true", postgres.setting()));
-    // The gateway takes this lock to record that it has recovered.
-    let (b, lock) = (restored.api(), postgres.lock(&format!("{}, 3", i32::from_be_bytes(*b"Epoc"))));
+    let restored = Staged::start(&banks, 1, "store = 'empty'\nshares_client = true");
+    let (b, snare) =
+        (restored.api.clone(), restored.snare(|request| request.operation() == Operation::Fence));
     let repeat =
         || eventually("an answer", || Some(send(&b, &pay_back)).filter(|it| !it.starts_with("PDNG")));
     let answer = thread::scope(|scope| {
         let repetition = scope.spawn(repeat);
-        until("the gateway has all but recovered", || postgres.has_lock("objid = 3 AND NOT granted"));
+        let fence = snare.caught();
+        // A search that does not wait for the fence has time to find no such return.
+        thread::sleep(Duration::from_secs(1));
         let forgotten = "--amount 1.00 --details details --as 1 --key client-1.key";
         succeeds(banks.path(), &format!("return {} {forgotten}", text(&settled["id"])));
-        drop(lock);
+        drop(fence);
         repetition.join().unwrap()
     });
     assert_eq!((&*answer, banks.balance(10)), ("ACSC", 1_000_400));

@@ -177,6 +177,11 @@ fn a_probe_stops_the_request_of_a_gateway_that_has_died() {
 }
 
 #[test]
+fn a_404_holds_after_a_restore_with_key_files() {
+    super::siblings::a_404_holds_though_a_sibling_remembers_a_row_that_the_store_has_lost(key_file);
+}
+
+#[test]
 fn a_rejection_for_one_caller_holds_at_a_sibling_with_a_key_file() {
     siblings::a_callers_own_rejection_holds_at_a_sibling(key_file);
 }
@@ -188,6 +193,23 @@ fn a_404_takes_no_fence_beside_a_sibling() {
     let fences = gateway.metric("fences_total");
     gateway.api().get(404, "/v1/orders/key");
     assert_eq!((gateway.metric("fences_total"), pay(&gateway, "key", "1.00").0), (fences, 200));
+}
+
+#[test]
+fn callers_that_poll_a_gateway_with_another_store_seldom_stop_the_order() {
+    let banks = Banks::start();
+    let [payer, polled] = in_use(&banks, |nth| format!("store = 'store-{nth}'\n{}", key_file(nth)));
+    for key in ["a", "b", "c", "d", "e"] {
+        let questions = polled.metric("questions_total");
+        thread::scope(|scope| {
+            (0..8).for_each(|_| _ = scope.spawn(|| while look_up(&polled.api(), key) == 404 {}));
+            until("they are polling", || polled.metric("questions_total") > questions);
+            assert_eq!(pay(&payer, key, "1.00").0, 200);
+        });
+    }
+    let behind = payer.metric("behind_total");
+    assert!(behind <= 12, "the orders were sent back {behind} times");
+    assert_eq!(banks.balance(10), 1_000_500);
 }
 
 fn rent(gateway: &Gateway, key: &str) -> u16 {
@@ -233,4 +255,21 @@ fn no_key_pays_again_after_two_exports_until_the_operator_gives_up_just_those_th
     let with = gateway_with(&third, 0, &folder);
     assert_eq!(["first", "second", "new"].map(|key| rent(&with, key)), [409, 409, 200]);
     assert_eq!(third.json("balance 1")["balance"], 1_001_500);
+}
+
+#[test]
+fn look_ups_of_one_key_in_a_halt_do_not_wait_one_after_another() {
+    let banks = Banks::start_with("--no-gateway");
+    let gateway = banks.gateway_with(0, "store = 'store'\nkey_file = 'keys'");
+    gateway.api().get(404, "/v1/orders/unused");
+    banks.while_down(|| {
+        let began = std::time::Instant::now();
+        let look_up = || {
+            gateway.api().get(503, "/v1/orders/polled");
+            began.elapsed()
+        };
+        let took =
+            std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(look_up)).map(|it| it.join().unwrap()));
+        assert!(took.iter().all(|&one| took.iter().all(|&other| one < 2 * other)), "{took:?}");
+    });
 }

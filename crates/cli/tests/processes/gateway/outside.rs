@@ -7,7 +7,7 @@ use epochal_protocol::{
     Sequence, SigningDomain, Time, Transfer,
 };
 use futures_util::future::join_all;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
 use super::harness::Banks;
 use crate::command::DEADLINE;
@@ -18,20 +18,26 @@ pub struct Outsider {
     key: SecretKey,
 }
 
+/// A client with a bank's profile, and the key that this names.
+pub fn connect(banks: &Banks, bank: u32) -> (Runtime, Client, SecretKey) {
+    #[derive(serde::Deserialize)]
+    struct Profile {
+        endpoints: Vec<String>,
+        digest: String,
+        key: String,
+    }
+    let text = std::fs::read_to_string(banks.path().join(format!("bank-{bank}.toml"))).unwrap();
+    let Profile { endpoints, digest, key } = toml::from_str(&text).unwrap();
+    let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let network = runtime.block_on(Network::discover(digest.parse().unwrap(), &endpoints)).unwrap();
+    let client = runtime.block_on(async { Client::new(network, endpoints, Options::default()) });
+    (runtime, client, epochal_node::read_key(banks.path().join(key)).unwrap())
+}
+
 impl Outsider {
     pub fn new(banks: &Banks) -> Self {
-        #[derive(serde::Deserialize)]
-        struct Profile {
-            endpoints: Vec<String>,
-            digest: String,
-            key: String,
-        }
-        let text = std::fs::read_to_string(banks.path().join("bank-0.toml")).unwrap();
-        let (Profile { endpoints, digest, key }, runtime) =
-            (toml::from_str(&text).unwrap(), Runtime::new().unwrap());
-        let network = runtime.block_on(Network::discover(digest.parse().unwrap(), &endpoints)).unwrap();
-        let client = runtime.block_on(async { Client::new(network, endpoints, Options::default()) });
-        Self { runtime, client, key: epochal_node::read_key(banks.path().join(key)).unwrap() }
+        let (runtime, client, key) = connect(banks, 0);
+        Self { runtime, client, key }
     }
 
     pub fn network(&self) -> NetworkId {

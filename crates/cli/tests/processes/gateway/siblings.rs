@@ -100,6 +100,48 @@ fn a_404_stops_the_request_of_a_gateway_that_has_died() {
     a_404_stops_what_a_dead_gateway_signed(|_| String::new());
 }
 
+/// A gateway answers 202 and freezes, the store goes back to before that, and a sibling then gives 404.
+pub fn a_404_holds_though_a_sibling_remembers_a_row_that_the_store_has_lost(
+    settings: impl Fn(usize) -> String,
+) {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let [first, other] = in_use(&banks, |nth| format!("{}\n{}", postgres.setting(), settings(nth)));
+    // In the halt, it must know the accounts already.
+    first.api().post(200, PAY, "earlier", &rent());
+    other.signal(Signal::STOP);
+    let banks = banks.while_down(|| {
+        first.api().post(202, PAY_AT_ONCE, "key", &rent());
+        first.signal(Signal::STOP);
+        until("no write of its own is under way", || !postgres.has_lock("granted"));
+        postgres.sql("DELETE FROM epochal_gateway WHERE key LIKE 'j%'");
+    });
+    other.signal(Signal::CONT);
+    assert_eq!(look_up(&other.api(), "key"), 404);
+    first.signal(Signal::CONT);
+    assert_eq!((look_up(&first.api(), "key"), banks.balance(10)), (404, 1_000_900));
+    first.api().post(200, "/v1/payments?wait=60", "key", &rent());
+}
+
+#[test]
+fn a_404_holds_after_a_restore_under_a_permanent_tag() {
+    a_404_holds_though_a_sibling_remembers_a_row_that_the_store_has_lost(|_| String::new());
+}
+
+#[test]
+fn a_repeat_gets_202_only_if_the_store_still_has_its_order() {
+    let (banks, postgres) = (Banks::start(), Postgres::new());
+    let [mut gateway] = in_use(&banks, |_| postgres.setting());
+    gateway.api().post(200, PAY, "earlier", &rent());
+    let banks = banks.while_down(|| {
+        gateway.api().post(202, PAY_AT_ONCE, "key", &rent());
+        postgres.sql("DELETE FROM epochal_gateway WHERE key LIKE 'j%'");
+        gateway.api().post(202, PAY_AT_ONCE, "key", &rent());
+        gateway.kill();
+    });
+    gateway.start();
+    assert_eq!((look_up(&gateway.api(), "key"), banks.balance(10)), (200, 1_001_800));
+}
+
 /// Gives an order whose call does not get its answer in time.
 fn give_up_on(gateway: &Gateway, key: &str) {
     let impatient = Api { timeout: Duration::from_secs(1), ..gateway.api() };

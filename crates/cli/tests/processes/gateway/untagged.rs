@@ -111,7 +111,12 @@ fn no_order_is_taken_until_every_request_whose_key_is_lost_has_been_named_and_gi
     for path in [PAY, PAY_NEW] {
         gateway.api().post(503, path, "alice", &body("3"));
     }
+    // U1101: this one waited for the same keys until it was restarted.
+    let waiting = banks.gateway_with(0, "store = 'waiting'");
+    waiting.api().post(503, PAY, "alice", &body("3"));
     assert_gives_up(&mut gateway, &[first, second, plain.clone()]);
+    until("both gateways know that the import has ended", || gateway.is_healthy() && waiting.is_healthy());
+    drop(waiting);
 
     // The key from which a reference follows is still found, with or without a store that has read the log.
     for gateway in [gateway, banks.gateway_with(0, "store = 'another'")] {

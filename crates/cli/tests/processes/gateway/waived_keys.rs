@@ -108,29 +108,50 @@ fn a_run_that_is_named_as_lost_keeps_the_keys_after_its_first_missing_request() 
     assert_eq!(balance(), before, "a key that the log still has was paid again");
 }
 
-#[test]
-fn a_standby_whose_sequences_a_lost_fence_has_voided_does_not_call_a_new_order_off() {
-    let pay = |gateway: &Gateway, key: &str| {
-        gateway.api().post(200, "/v1/payments?wait=60", key, &payment("0", "1", "5.00"));
-    };
+fn pay_new(gateway: &Gateway, key: &str) {
+    gateway.api().post(200, "/v1/payments?wait=60", key, &payment("0", "1", "5.00"));
+}
+
+/// A gateway that was frozen, once it had been idle for so long, while a fence voided its sequences. That entry has been waived.
+fn frozen_during_a_lost_fence(idle: Duration) -> (Cluster, Gateway) {
     let standby = OnceCell::new();
     let work = |cluster: &Cluster, nth: usize| match nth {
         0 => {
             cluster.use_nodes([0]);
             let standby = standby.get_or_init(|| gateway_of(cluster, 0, "store = 'standby'"));
-            pay(standby, "first");
-            // It stops watching the window once it has been idle for ten seconds.
-            thread::sleep(Duration::from_secs(11));
+            pay_new(standby, "first");
+            thread::sleep(idle);
             standby.signal(Signal::STOP);
         }
         // Its start commits a fence.
-        1 => pay(&gateway_at(cluster, 0), "second"),
+        1 => pay_new(&gateway_at(cluster, 0), "second"),
         _ => _ = cluster.succeeds("transfer --from 0 --to 1 --amount 5"),
     };
-    let _cluster = after_losing_work(work, 1..2, Some("index-2"));
-    let standby = standby.get().unwrap();
+    (after_losing_work(work, 1..2, Some("index-2")), standby.into_inner().unwrap())
+}
+
+#[test]
+fn a_standby_whose_sequences_a_lost_fence_has_voided_does_not_call_a_new_order_off() {
+    // It stops watching the window once it has been idle for ten seconds.
+    let (_cluster, standby) = frozen_during_a_lost_fence(Duration::from_secs(11));
     standby.signal(Signal::CONT);
-    pay(standby, "new");
+    thread::scope(|scope| {
+        scope.spawn(|| pay_new(&standby, "new"));
+        // This one goes into the journal at once, with whatever sequence it has.
+        _ = standby.api().try_post("/v1/payments?wait=0", "hasty", &payment("0", "1", "5.00"));
+        pay_new(&standby, "hasty");
+    });
+}
+
+#[test]
+#[epochal_known_bug::known_bug("G903", fails_with = "called_off")]
+fn such_a_standby_does_not_call_off_an_order_that_it_took_in_a_halt() {
+    let (cluster, standby) = frozen_during_a_lost_fence(Duration::ZERO);
+    cluster.signal(0, Signal::STOP);
+    standby.signal(Signal::CONT);
+    standby.api().post(202, "/v1/payments?wait=0", "hasty", &payment("0", "1", "5.00"));
+    cluster.signal(0, Signal::CONT);
+    pay_new(&standby, "hasty");
 }
 
 #[test]

@@ -9,6 +9,7 @@ use serde_json::Value;
 use super::harness::{Gateway, column, text, token_of};
 use super::lone_endpoint::gateway_at;
 use super::postgres::Postgres;
+use super::two_reads::while_flipping;
 use crate::cluster::Cluster;
 use crate::command::{eventually, until};
 use crate::waived_statements::{after_losing_some_of, after_losing_work};
@@ -173,6 +174,10 @@ fn pruning_changes_no_answer_around_a_gap() {
     let answers = |gateway: &Gateway| ["0", &before, &beyond].map(|after| events(gateway, "bank", after));
     let kept = answers(&gateway);
     assert_eq!(kept.each_ref().map(|(status, _)| *status), [200, 400, 200]);
+
+    // Nor is the gap passed unawares if the store goes back to before it during a call.
+    postgres.sql("CREATE TABLE other (LIKE epochal_gateway)");
+    while_flipping(&postgres, || (0..40).for_each(|_| assert_ne!(events(&gateway, "bank", &before).0, 200)));
 
     gateway.restart_with("keep_events_for = '1s'");
     let stored = "SELECT count(*) FROM epochal_gateway WHERE key >= 'E' AND key < 'F'";

@@ -1,4 +1,4 @@
-//! The runbooks of `docs/second-site.md`, under load. Bank a moves to its second site, whose folder is `s`.
+//! The runbooks of `docs/operate/second-site.md`, under load. Bank a moves to its second site, whose folder is `s`.
 
 use std::time::Instant;
 
@@ -10,7 +10,7 @@ use tokio::runtime::Runtime;
 use super::*;
 use crate::traffic::Traffic;
 
-const PAGE: &str = "docs/second-site.md";
+const PAGE: &str = "docs/operate/second-site.md";
 const STANDBY: char = 's';
 /// An early close is otherwise refused within an hour of genesis.
 const UNRATIONED: &str = "--rekey-interval 1s";

@@ -188,7 +188,8 @@ impl<V: Validator> Policy<V> {
             lane.last_served = now;
             self.balancer.forgive(now, validator);
             if self.kind == Kind::Submissions {
-                validator.health().on_latency(now, now - sent, self.progress.usual());
+                let rival = self.progress.rival_latency(now, validator.health(), now - sent);
+                validator.health().on_latency(now, now - sent, self.progress.usual(), rival);
                 validator.health().on_served(now);
             }
         }

@@ -86,10 +86,12 @@ impl<V: Validator> Policy<V> {
     }
 
     /// When a call becomes overdue. A validator that answers in order is working through a queue, and gets longer. One that
-    /// passes a call over has lost it.
+    /// passes a call over has lost it. One that is far behind another gets no margin, since its own lag has widened that.
     fn due(&self, now: Time, index: usize, tag: Tag, sent: Time, timeout: Duration) -> Time {
         let lane = &self.balancer.lanes[index];
-        if self.is_serving(now, &lane.validator, timeout) && lane.newest_answered < sent + timeout {
+        if self.kind == Kind::Submissions && self.balancer.is_far_behind(now, &lane.validator) {
+            sent + self.progress.usual().max(limits::MIN_TIMEOUT).min(timeout)
+        } else if self.is_serving(now, &lane.validator, timeout) && lane.newest_answered < sent + timeout {
             sent + lane.queueing_limit(tag)
         } else {
             sent + timeout.saturating_mul(self.calls[tag].sends).min(limits::MAX_TIMEOUT)

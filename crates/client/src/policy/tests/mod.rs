@@ -1,6 +1,7 @@
 //! The policy alone, in simulated time.
 
 mod overload;
+mod stragglers;
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -303,4 +304,18 @@ fn a_lane_creeps_up_from_what_its_validator_took_when_that_refuses_within_its_cr
     assert_eq!(rig.sent.len(), 1000);
     (0..80).for_each(|tag| rig.answer(0, tag));
     assert_eq!(rig.sent.len() as u64, 1000 + 80 + 80 / REPLIES_PER_INCREASE);
+}
+
+#[test]
+fn a_client_whose_home_has_failed_turns_to_its_own_site_before_any_other() {
+    let mut rig = Rig::new(4, 0);
+    for (node, ms) in [(1, 250), (2, 250), (3, 900), (3, 5), (3, 300)] {
+        rig.nodes[node].1.on_polled(Duration::from_millis(ms));
+    }
+    rig.push(1);
+    for node in [0, 3] {
+        rig.policy.on_failure(rig.now, &rig.nodes[node], Some(Fault::Down));
+        rig.poll();
+    }
+    assert_eq!(rig.sent, [(0, 0), (3, 0), (1, 0)]);
 }

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Clients of one process, which are dealt in turn to four validators as their homes.
-fn neighbours<const CLIENTS: usize>() -> [Rig; CLIENTS] {
+pub(super) fn neighbours<const CLIENTS: usize>() -> [Rig; CLIENTS] {
     let (nodes, progress) = (Rig::new(4, 0).nodes, Arc::<Progress>::default());
     std::array::from_fn(|nth| {
         let mut policy = Policy::new(Kind::Submissions, progress.clone(), 0);

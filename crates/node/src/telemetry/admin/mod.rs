@@ -44,7 +44,7 @@ pub async fn serve(listener: TcpListener, connections: usize, auth: Arc<Auth>, d
         .route("/runbook.js", file("text/javascript", include_str!("../../../console/runbook.js")))
         .route(
             "/runbooks.md",
-            file("text/plain; charset=utf-8", include_str!("../../../../../docs/runbooks.md")),
+            file("text/plain; charset=utf-8", include_str!("../../../../../docs/operate/runbooks.md")),
         )
         .route("/live", get(live))
         .route("/ready", get(ready))

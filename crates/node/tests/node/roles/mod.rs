@@ -3,6 +3,7 @@
 //! The methods come from the schema, and the routes from the routers' source. One that has no probe here fails the test.
 
 mod raw;
+mod sets;
 
 use base64::Engine;
 use epochal_api::*;

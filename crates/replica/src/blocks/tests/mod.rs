@@ -1,5 +1,6 @@
 //! The tests of pending blocks and of fetching, which share one scene.
 
+mod dealing;
 mod fetch;
 mod pending;
 

@@ -1,8 +1,9 @@
+use epochal_ledger::Skip;
 use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_VIEW_BYTES, WINDOW};
 use epochal_protocol::{Block, BlockRef, Header, Height, Payload, Signature, View};
 
 use super::{Scene, at};
-use crate::blocks::Verdict;
+use crate::blocks::{HeldBlocks, Verdict};
 use crate::job::Finding;
 use crate::mempool::proposal_queue::tests::transfers;
 use crate::testing::Fixture;
@@ -10,8 +11,8 @@ use crate::{Action, Shard, Task, limits};
 
 impl Scene {
     fn assemble(&mut self) -> Vec<Action> {
-        let Fixture { cx, safety, tree, out, .. } = &mut self.fixture;
-        self.pending.assemble(cx, safety, tree, out);
+        let Fixture { safety, tree, out, .. } = &mut self.fixture;
+        self.pending.assemble(safety, tree, out);
         out.take_actions()
     }
 
@@ -179,34 +180,38 @@ fn a_commit_that_overtakes_its_block_leaves_a_gap_only_where_blocks_are_absent()
 }
 
 #[test]
-fn only_certified_blocks_far_below_the_last_commit_go_unchecked_and_the_rest_are_checked_a_few_at_a_time() {
+fn certified_blocks_go_unchecked_and_the_rest_are_checked_a_few_at_a_time_unless_a_qc_has_overtaken_one() {
     let mut scene = Scene::new();
-    let (payload, far) = (scene.payload(), scene.fixture.cx.tuning.far_blocks as usize);
-    let (mut chain, mut parent, mut justify) =
-        (Vec::new(), scene.fixture.tree.root(), scene.fixture.root_qc());
-    let stray = scene.fixture.block_with(2, parent, &justify, payload.clone());
-    for _ in 0..far + 2 {
+    let payload = scene.payload();
+    let (mut chain, mut parent, justify) = (Vec::new(), scene.fixture.tree.root(), scene.fixture.root_qc());
+    for _ in 0..limits::CHECKING_BLOCKS + 4 {
         let block = scene.fixture.block_with(1, parent, &justify, payload.clone());
-        (parent, justify) = (at(&block), scene.fixture.qc(&block));
+        parent = at(&block);
+        scene.deliver(&block);
         chain.push(block);
     }
-    scene.deliver(&stray);
-    scene.fixture.safety.observe_qc(&scene.fixture.commit_qc(chain.last().unwrap()));
-    chain.iter().rev().for_each(|block| scene.deliver(block));
-    scene.fixture.fail_view();
-
-    let jobs = scene.assemble().into_iter().filter_map(|action| match action {
-        Action::Work(job) => Some(job.run().finding),
-        _ => None,
-    });
-    let checked = jobs.map(|finding| match finding {
-        Finding::Payload(block, _) => block,
-        other => panic!("{other:?}"),
-    });
-    let expected = std::iter::once(&stray).chain(&chain[2..]).take(limits::CHECKING_BLOCKS).map(at);
-    assert_eq!(Vec::from_iter(checked), Vec::from_iter(expected));
+    let checks = |scene: &mut Scene| {
+        Vec::from_iter(scene.assemble().into_iter().filter_map(|action| match action {
+            Action::Work(job) => match job.run().finding {
+                Finding::Payload(block, verdict) => Some((block, verdict)),
+                other => panic!("{other:?}"),
+            },
+            _ => None,
+        }))
+    };
+    scene.certify(&chain[1]);
+    let mut running = checks(&mut scene);
+    let expected = chain[2..].iter().take(limits::CHECKING_BLOCKS).map(at);
+    assert!(running.iter().map(|(block, _)| *block).eq(expected));
     assert_eq!(scene.fixture.tree.head(), at(&chain[1]));
-    assert!(scene.assemble().is_empty());
+    assert!(checks(&mut scene).is_empty());
+
+    scene.certify(&chain[2]);
+    let (overtaken, verdict) = running.remove(0);
+    running.into_iter().for_each(|(block, verdict)| scene.pending.on_checked(block, verdict));
+    assert!(checks(&mut scene).is_empty());
+    scene.pending.on_checked(overtaken, verdict);
+    assert_eq!(checks(&mut scene).len(), 2);
 }
 
 #[test]
@@ -349,4 +354,14 @@ fn a_commit_prunes_the_blocks_up_to_its_height() {
     chain.iter().for_each(|block| scene.deliver(block));
     scene.pending.prune(Height(1));
     assert!(scene.holds(&chain[1..]) && !scene.holds(&chain[..1]));
+}
+
+#[test]
+fn what_a_block_has_had_skipped_is_measured_in_units_of_credit() {
+    let (mut f, requests) = (Fixture::new(), transfers(0, 0..3, 100));
+    let block = f.block_with(1, f.tree.root(), &f.root_qc(), Payload::new(&requests));
+    assert!(f.tree.insert(at(&block), block.clone()));
+    let held = HeldBlocks { tree: &f.tree, pending: &Default::default(), fetcher: &Default::default() };
+    let units = held.skipped_units(at(&block), &[(0, Skip::Moot), (2, Skip::Moot)]);
+    assert!(units > 2 && units == 2 * requests[0].credit_units() as usize, "{units}");
 }

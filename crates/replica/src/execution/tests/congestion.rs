@@ -16,7 +16,7 @@ const BLOCKS: u64 = 200;
 const ACCOUNTS_PER_BLOCK: u64 = 2 * limits::MAX_TRANSFERS as u64;
 
 /// A ledger at genesis, and the pages that it reads.
-fn ledger(cache_bytes: usize) -> (Ledger, Arc<MemoryPages>) {
+pub fn ledger(cache_bytes: usize) -> (Ledger, Arc<MemoryPages>) {
     let mut genesis = genesis(&[1]);
     genesis.clients = vec![GenesisClient { member: MemberId(0), key: node_key(9).public() }];
     genesis.accounts = vec![AccountRun {
@@ -36,7 +36,7 @@ fn ledger(cache_bytes: usize) -> (Ledger, Arc<MemoryPages>) {
 }
 
 /// Blocks of one entry each, which is the largest batch, among accounts that no other block names.
-fn blocks_of_batches() -> Vec<Vec<Entry>> {
+pub fn blocks_of_batches(count: u64) -> Vec<Vec<Entry>> {
     let (mut ledger, _) = ledger(64 << 20);
     let block = |nth: u64| {
         let payers = (nth * ACCOUNTS_PER_BLOCK..).step_by(2).take(limits::MAX_TRANSFERS);
@@ -54,7 +54,7 @@ fn blocks_of_batches() -> Vec<Vec<Entry>> {
         ledger.commit().unwrap();
         execution.entries
     };
-    (0..BLOCKS).map(block).collect()
+    (0..count).map(block).collect()
 }
 
 /// Advances the executor until it is idle, running its fetches at once, and returns its reports.
@@ -65,6 +65,7 @@ fn run(executor: &mut Executor) -> Vec<Report> {
             match output {
                 ExecutorOutput::Report(report) => reports.push(report),
                 ExecutorOutput::Fetch(fetch) => executor.handle(ExecutorInput::Fetched(fetch.run())),
+                ExecutorOutput::Hash(job) => executor.handle(ExecutorInput::Hashed(job.run())),
             }
         }
         if !executor.is_busy() {
@@ -80,7 +81,7 @@ fn a_replay_waits_while_the_cache_is_congested_and_goes_on_once_pages_are_writte
     let (ledger, pages) = ledger(1 << 20);
     let mut executor = Executor::default();
     executor.handle(ExecutorInput::Command(Command::Open(Box::new(ledger), None)));
-    for entries in blocks_of_batches() {
+    for entries in blocks_of_batches(BLOCKS) {
         executor.handle(ExecutorInput::Command(Command::Replay(entries)));
     }
     let (mut replayed, mut is_congested, mut has_been_congested) = (0, false, false);
@@ -108,4 +109,17 @@ fn a_replay_waits_while_the_cache_is_congested_and_goes_on_once_pages_are_writte
         }
     }
     assert!(has_been_congested);
+}
+
+#[test]
+fn a_replay_that_leaves_no_turn_idle_does_not_keep_the_cache_cold() {
+    let mut executor = Executor::default();
+    executor.handle(ExecutorInput::Command(Command::Open(Box::new(ledger(64 << 20).0), None)));
+    for entries in blocks_of_batches(20) {
+        executor.handle(ExecutorInput::Command(Command::Replay(entries)));
+    }
+    let reports = run(&mut executor);
+    let warm = reports.iter().position(|report| matches!(report, Report::Warm)).expect("the cache fills");
+    let replayed_warm = reports[warm..].iter().filter(|report| matches!(report, Report::Replayed(..)));
+    assert!(replayed_warm.count() >= 15);
 }

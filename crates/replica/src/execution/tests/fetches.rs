@@ -101,6 +101,7 @@ impl Rig {
             for output in self.executor.advance(self.time) {
                 match output {
                     ExecutorOutput::Fetch(fetch) => self.fetches.push(fetch),
+                    ExecutorOutput::Hash(job) => self.executor.handle(ExecutorInput::Hashed(job.run())),
                     ExecutorOutput::Report(Report::Room { .. } | Report::Warm | Report::Flush(_)) => {}
                     ExecutorOutput::Report(report) => reports.push(report),
                 }

@@ -2,3 +2,4 @@
 
 mod congestion;
 mod fetches;
+mod hashers;

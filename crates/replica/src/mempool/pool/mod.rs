@@ -17,6 +17,7 @@ use epochal_protocol::{Entry, Request, RequestId, Sender, Time, Verified};
 use foldhash::fast::FixedState;
 
 use self::table::Table;
+pub(super) use self::table::WARMED;
 use super::overdue;
 use super::window::Placed;
 use crate::call::ByConnection;
@@ -26,6 +27,9 @@ use crate::{CallId, ConnectionId};
 pub(super) const OVERDUE: Duration = Duration::from_millis(750);
 /// After twice that, it may be listed with every validator.
 const LONG_OVERDUE: Duration = OVERDUE.saturating_mul(2);
+
+/// One sender's queued requests, lowest first, each with its units.
+type OfSender = BinaryHeap<Reverse<(RequestId, u32)>>;
 
 /// Amounts are in units of credit.
 #[derive(Debug, Default)]
@@ -38,7 +42,9 @@ pub(super) struct Pool {
     shares: HashMap<ConnectionId, usize, FixedState>,
     /// Either queue may also name requests that have since left that stage. Those are skipped.
     light: VecDeque<RequestId>,
-    queue: Bypass<ByConnection<FairLevel<Sender, BinaryHeap<Reverse<RequestId>>>>>,
+    queue: Bypass<ByConnection<FairLevel<Sender, OfSender>>>,
+    /// Those whose turns have come, and for which the window has room.
+    due: VecDeque<RequestId>,
     /// What is at each stage.
     queued: usize,
     sent: usize,
@@ -123,6 +129,10 @@ impl Pool {
         self.placed
     }
 
+    pub fn has(&self, id: RequestId) -> bool {
+        self.held.get(id).is_some()
+    }
+
     /// Whether these very bytes are held. They then need no second signature check.
     pub fn holds(&self, request: &Request) -> bool {
         self.held.get(request.id()).is_some_and(|(held, _)| held == request)
@@ -156,7 +166,7 @@ impl Pool {
         if self.is_light(share) {
             self.light.push_back(id);
         } else {
-            self.queue.push(connection.path((id.sender, ())), id);
+            self.queue.push(connection.path((id.sender, ())), (id, units as u32));
         }
     }
 
@@ -170,7 +180,7 @@ impl Pool {
         if self.shares.get(&connection).is_some_and(|&share| self.is_light(share)) {
             self.light.push_back(id);
         } else {
-            self.queue.push_in_order(connection.path((id.sender, ())), id);
+            self.queue.push_in_order(connection.path((id.sender, ())), (id, self.record(id).units as u32));
         }
     }
 
@@ -193,13 +203,22 @@ impl Pool {
         self.held.sweep();
     }
 
+    /// Makes the next look at up to [`WARMED`] requests cheaper.
+    pub fn warm<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
+        self.held.warm(requests.map(Request::id));
+    }
+
     /// These entries are in a block that has been executed.
     pub fn on_executed(&mut self, entries: &[Entry]) -> Placed {
         let mut block = Placed::default();
-        for (request, _) in entries.iter().filter_map(Entry::request) {
-            block.total += units(request);
-            if self.set_stage(request.id(), Stage::Placed).is_some() {
-                block.own += units(request);
+        for entries in entries.chunks(WARMED) {
+            let requests = entries.iter().filter_map(|entry| Some(entry.request()?.0));
+            self.warm(requests.clone());
+            for request in requests {
+                block.total += units(request);
+                if self.set_stage(request.id(), Stage::Placed).is_some() {
+                    block.own += units(request);
+                }
             }
         }
         block
@@ -235,16 +254,28 @@ impl Pool {
     /// The next of the others, while less than `window` is with the leader.
     pub fn send_next(&mut self, window: usize, now: Time) -> Option<Request> {
         while self.sent < window {
-            let cost = |id: &RequestId| match self.held.get(*id) {
-                Some((_, held)) if held.stage == Stage::Queued => held.units,
-                _ => 0,
-            };
-            let id = self.queue.pop(self.unplaced() <= window, cost)?;
+            if self.due.is_empty() {
+                self.take_turns(window);
+            }
+            let id = self.due.pop_front()?;
             if let Some(request) = self.send(id, now) {
                 return Some(request);
             }
         }
         None
+    }
+
+    /// Finds the next few that are due. A request that has left the queue's stage still takes its connection's turn, since it was served.
+    fn take_turns(&mut self, window: usize) {
+        let (takes_all, mut sent) = (self.unplaced() <= window, self.sent);
+        while sent < window
+            && self.due.len() < WARMED
+            && let Some((id, units)) = self.queue.pop(takes_all, |&(_, units)| units as usize)
+        {
+            sent += units as usize;
+            self.due.push_back(id);
+        }
+        self.held.warm(self.due.iter().copied());
     }
 
     fn send(&mut self, id: RequestId, now: Time) -> Option<Request> {
@@ -261,15 +292,19 @@ impl Pool {
 
     /// Returns the requests that should be in a block by now, and queues again those that the present leader has had for
     /// that long. With `all`, both apply to every request that is in no block.
-    pub fn review(&mut self, now: Time, all: bool) -> Vec<Request> {
+    ///
+    /// A leader that places so many units a second, as its `rate`, first gets the time that it needs for all that it was sent.
+    pub fn review(&mut self, now: Time, all: bool, rate: Option<usize>) -> Vec<Request> {
         let is_old = |sent: Time| now - sent >= OVERDUE;
+        let queueing =
+            rate.map_or(Duration::ZERO, |rate| Duration::from_secs(self.sent as u64) / rate as u32);
         let is_overdue =
             |held: &Held| held.stage != Stage::Placed && (all || held.first_sent.is_some_and(is_old));
         let overdue = self.held.iter().filter(|(_, held)| is_overdue(held));
         let mut overdue = Vec::from_iter(overdue.map(|(request, _)| request.clone()));
         overdue.sort_unstable_by_key(Request::id);
         for id in overdue.iter().map(Request::id) {
-            if matches!(self.record(id).stage, Stage::Sent(at) if all || is_old(at)) {
+            if matches!(self.record(id).stage, Stage::Sent(at) if all || is_old(at + queueing)) {
                 self.requeue(id);
             }
         }

@@ -4,25 +4,27 @@
 //! lie side by side, and finding one costs a single miss in a small index. Their bytes are not touched again, and are freed a
 //! page at a time.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
+use std::hint::black_box;
 
-use epochal_protocol::{Request, RequestId};
+use epochal_protocol::{Request, RequestId, RequestMap};
 use foldhash::fast::FixedState;
 
 /// The most requests in a page.
 const PAGE: usize = 256;
 /// A page is left as it is for so many sweeps, which is long enough for nearly all requests to be committed.
 const SWEEPS_SPARED: u8 = 3;
-/// An index this small is not worth shrinking once a backlog has cleared.
-const MIN_CAPACITY: usize = 128;
+
+/// So many requests are [warmed](Table::warm) together. What that loads stays in the processor's nearest cache.
+pub(in crate::mempool) const WARMED: usize = 64;
+/// A smaller table stays in the processor's caches by itself.
+const CACHED: usize = 4096;
 
 /// A record `T` for each request. Provided that it is [swept](Self::sweep) now and then, it keeps at most twice the bytes of its
 /// requests, beside those that have come in the last few sweeps.
 #[derive(Debug)]
 pub(super) struct Table<T> {
-    /// The page and the slot of each.
-    index: HashMap<RequestId, (u32, u32), FixedState>,
+    /// The [`place`] of each.
+    index: RequestMap<u32, FixedState>,
     pages: Vec<Page<T>>,
     /// The pages that are empty, and the one that is being filled.
     free: Vec<u32>,
@@ -36,6 +38,15 @@ struct Page<T> {
     records: Vec<Option<T>>,
     held: usize,
     sweeps: u8,
+}
+
+/// A page's number and a slot in it, as one number.
+fn place(page: u32, slot: usize) -> u32 {
+    page * PAGE as u32 + slot as u32
+}
+
+fn page_and_slot(place: u32) -> (usize, usize) {
+    (place as usize / PAGE, place as usize % PAGE)
 }
 
 impl<T> Default for Table<T> {
@@ -63,7 +74,7 @@ impl<T> Page<T> {
 impl<T> Table<T> {
     /// The seed must be secret, so that no client can choose sequences that collide.
     pub fn new(seed: u64) -> Self {
-        let index = HashMap::with_hasher(FixedState::with_seed(seed));
+        let index = RequestMap::with_hasher(FixedState::with_seed(seed));
         Self { index, pages: Vec::new(), free: Vec::new(), open: None }
     }
 
@@ -72,15 +83,30 @@ impl<T> Table<T> {
     }
 
     pub fn get(&self, id: RequestId) -> Option<(&Request, &T)> {
-        let &(page, slot) = self.index.get(&id)?;
-        let Page { requests, records, .. } = &self.pages[page as usize];
-        Some((&requests[slot as usize], records[slot as usize].as_ref()?))
+        let (page, slot) = page_and_slot(self.index.get(id)?);
+        let Page { requests, records, .. } = &self.pages[page];
+        Some((&requests[slot], records[slot].as_ref()?))
     }
 
     pub fn get_mut(&mut self, id: RequestId) -> Option<(&Request, &mut T)> {
-        let &(page, slot) = self.index.get(&id)?;
-        let Page { requests, records, .. } = &mut self.pages[page as usize];
-        Some((&requests[slot as usize], records[slot as usize].as_mut()?))
+        let (page, slot) = page_and_slot(self.index.get(id)?);
+        let Page { requests, records, .. } = &mut self.pages[page];
+        Some((&requests[slot], records[slot].as_mut()?))
+    }
+
+    /// Brings the records of these requests into the processor's cache, and changes nothing.
+    ///
+    /// The processor waits for many loads at once only if little lies between them. So the misses of these short loops overlap,
+    /// where those of the longer ones that follow would come one after another (group prefetching: Chen et al., 2004).
+    pub fn warm(&self, ids: impl Iterator<Item = RequestId>) {
+        if self.len() < CACHED {
+            return;
+        }
+        let mut places = [None; WARMED];
+        places.iter_mut().zip(ids).for_each(|(place, id)| *place = self.index.get(id));
+        for (page, slot) in places.into_iter().flatten().map(page_and_slot) {
+            black_box(self.pages[page].records[slot].is_some());
+        }
     }
 
     /// All of them, in an order that depends only on what was added and removed.
@@ -101,10 +127,8 @@ impl<T> Table<T> {
             page.requests.reserve_exact(PAGE);
             page.records.reserve_exact(PAGE);
         }
-        let Entry::Vacant(place) = self.index.entry(request.id()) else {
-            panic!("{request:?} is held already")
-        };
-        place.insert((number, page.records.len() as u32));
+        let before = self.index.insert(request.id(), place(number, page.records.len()));
+        assert!(before.is_none(), "{request:?} is held already");
         page.requests.push(request);
         page.records.push(Some(record));
         page.held += 1;
@@ -112,17 +136,14 @@ impl<T> Table<T> {
     }
 
     pub fn remove(&mut self, id: RequestId) -> Option<T> {
-        let (number, slot) = self.index.remove(&id)?;
-        let page = &mut self.pages[number as usize];
-        let record = page.records[slot as usize].take();
+        let (number, slot) = page_and_slot(self.index.remove(id)?);
+        let (page, number) = (&mut self.pages[number], number as u32);
+        let record = page.records[slot].take();
         page.held -= 1;
         if page.held == 0 {
             *page = Page::EMPTY;
             self.open.take_if(|open| *open == number);
             self.free.push(number);
-            if self.index.capacity() > 16 * self.index.len().max(MIN_CAPACITY) {
-                self.index.shrink_to(4 * self.index.len());
-            }
         }
         record
     }
@@ -142,9 +163,9 @@ impl<T> Table<T> {
                 Request::copy_all(&Vec::from_iter(page.iter().map(|(request, _)| request.clone())));
             if page.held < page.records.len() {
                 page.records.retain(Option::is_some);
-                self.index.extend(
-                    page.requests.iter().zip(0..).map(|(request, slot)| (request.id(), (number, slot))),
-                );
+                for (slot, request) in page.requests.iter().enumerate() {
+                    self.index.insert(request.id(), place(number, slot));
+                }
             }
             page.records.shrink_to_fit();
         }

@@ -118,8 +118,9 @@ fn a_request_is_overdue_however_often_the_leader_changes_but_is_not_sent_twice_t
     rig.send(1);
     rig.pool.requeue_sent();
     rig.pool.send_next(1, NOW + OVERDUE).unwrap();
-    assert_eq!((rig.pool.review(NOW + OVERDUE, false).len(), rig.pool.queued), (1, 0));
-    assert_eq!((rig.pool.review(NOW + 2 * OVERDUE, false).len(), rig.pool.queued), (1, 1));
+    assert_eq!((rig.pool.review(NOW + OVERDUE, false, None).len(), rig.pool.queued), (1, 0));
+    assert_eq!((rig.pool.review(NOW + 2 * OVERDUE, false, Some(1)).len(), rig.pool.queued), (1, 0));
+    assert_eq!((rig.pool.review(NOW + 2 * OVERDUE, false, None).len(), rig.pool.queued), (1, 1));
 }
 
 /// Its caller would otherwise be told that its key is wrong, when the older request was found to be skipped.

@@ -3,7 +3,7 @@
 //! A client may send one request through several peers, and a peer sends again what seems to be overdue. Each copy in
 //! a block would cost every validator a signature check.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -14,6 +14,7 @@ use super::grouping::grouped;
 use super::secret_seed::SecretSeed;
 use super::unchecked::Slice;
 use crate::mempool::name::name;
+use crate::peers::FlowKey;
 
 /// The names of the requests that have lately been verified for one term. The jobs of that term share it, and the ordering
 /// thread uses it only at a handover. A name goes in only after its signature is verified, so a forgery keeps nothing out.
@@ -78,6 +79,8 @@ impl VerifiedNames {
 #[derive(Debug)]
 pub(crate) struct BatchCheck {
     pub(super) slices: Vec<Slice>,
+    /// Those of known forgers. One forgery has its whole batch verified singly, so they make a batch of their own.
+    pub(super) suspect: Vec<Slice>,
     pub(super) names: VerifiedNames,
     pub(super) due: Time,
 }
@@ -90,6 +93,8 @@ pub(crate) struct CheckedBatch {
     pub(super) bytes: usize,
     /// How many requests its job was given.
     pub(super) given: usize,
+    /// The members that had forwarded a forgery, as no honest one does.
+    pub(super) forgers: Vec<FlowKey>,
     /// Since when requests had been waiting for its job to begin.
     pub(super) due: Time,
     names: VerifiedNames,
@@ -102,32 +107,39 @@ impl BatchCheck {
     }
 
     pub fn run(self, network: NetworkId, verifier: RequestVerifier, rng: &mut SeededRng) -> CheckedBatch {
-        // The costly ones were set apart when they came.
-        let wanted = grouped(&Vec::from_iter(self.requests().filter(|request| !request.is_costly())));
+        let (mut fresh, mut forgers) = (Vec::new(), Vec::new());
+        for slices in [&self.slices, &self.suspect].into_iter().filter(|slices| !slices.is_empty()) {
+            let (digests, unseen) = self.unseen(slices);
+            let verdicts = Request::verify_each_with(unseen, network, verifier, rng);
+            let forged =
+                BTreeSet::from_iter(verdicts.iter().filter_map(|it| Some(it.as_ref().err()?.bytes())));
+            let is_forged = |request: &Request| forged.contains(request.bytes());
+            let spoilt = slices.iter().filter(|slice| slice.requests().iter().any(is_forged));
+            forgers.extend(spoilt.map(|slice| slice.from));
+
+            let valid = verdicts.into_iter().zip(digests).filter_map(|(it, digest)| Some((it.ok()?, digest)));
+            let mut names = self.names.lock();
+            fresh.extend(valid.filter(|(_, digest)| names.insert(*digest)).map(|(it, _)| it.into_inner()));
+        }
+        let (bytes, given) = (fresh.iter().map(Request::weight).sum(), self.requests().count());
+        let requests = Request::copy_all(&fresh);
+        CheckedBatch { requests, bytes, given, forgers, due: self.due, names: self.names }
+    }
+
+    /// The requests whose names are new, after the digests of those. The costly ones were set apart when they came.
+    fn unseen(&self, slices: &[Slice]) -> (Vec<u64>, Vec<Request>) {
+        let cheap = slices.iter().flat_map(Slice::requests).filter(|request| !request.is_costly());
+        let wanted = grouped(&Vec::from_iter(cheap));
         let mut named =
             Vec::from_iter(wanted.into_iter().map(|request| (self.names.digest(request), request)));
         let names = self.names.lock();
         named.retain(|(digest, _)| !names.contains(digest));
         drop(names);
-        let (digests, unseen): (Vec<_>, _) =
-            named.into_iter().map(|(digest, request)| (digest, request.clone())).unzip();
-
-        let verified = Request::verify_each_with(unseen, network, verifier, rng);
-        let valid =
-            verified.into_iter().zip(digests).filter_map(|(request, digest)| Some((request.ok()?, digest)));
-        let mut names = self.names.lock();
-        let fresh = Vec::from_iter(
-            valid.filter(|(_, digest)| names.insert(*digest)).map(|(request, _)| request.into_inner()),
-        );
-        drop(names);
-
-        let bytes = fresh.iter().map(Request::weight).sum();
-        let given = self.requests().count();
-        CheckedBatch { requests: Request::copy_all(&fresh), bytes, given, due: self.due, names: self.names }
+        named.into_iter().map(|(digest, request)| (digest, request.clone())).unzip()
     }
 
     pub(super) fn requests(&self) -> impl Iterator<Item = &Request> {
-        self.slices.iter().flat_map(Slice::requests)
+        self.slices.iter().chain(&self.suspect).flat_map(Slice::requests)
     }
 }
 

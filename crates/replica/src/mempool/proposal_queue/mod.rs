@@ -30,6 +30,7 @@ use crate::job::{Checker, Work};
 use crate::limits;
 use crate::outbox::Outbox;
 use crate::peers::{Flow, FlowKey};
+use crate::trace;
 
 /// Requests that came for a term which is still not the next by now were misdirected.
 const SHELF_LIFE: Duration = Duration::from_secs(2);
@@ -73,6 +74,8 @@ pub(crate) struct ProposalQueue {
     ready_due: Vec<(Time, usize)>,
     /// Whole payloads that missed the last epoch's close. Each makes one block, ahead of all else.
     carried: VecDeque<Payload>,
+    /// The members that have ever forwarded a forgery. They lose nothing but the company of the others in a batch.
+    forgers: BTreeSet<FlowKey>,
 
     // Requests that take pairings to check go their own way, so that no transfer waits for one.
     /// One from each peer at most. No `close` is said until they are on the log, so none is ever dropped.
@@ -90,6 +93,7 @@ pub(crate) struct ProposalQueue {
 impl ProposalQueue {
     /// Queues what a peer has forwarded, under its member's flow. The first `light` go ahead of the rest of that flow.
     pub fn push(&mut self, flow: Flow, batch: Payload, light: usize, now: Time, secrets: &mut SeededRng) {
+        trace::requests("queued", None, batch.requests());
         self.since = Some(now);
         for request in batch.requests().iter().filter(|request| request.is_costly()) {
             let waiting = self.costly.entry(flow.key).or_default();
@@ -151,7 +155,8 @@ impl ProposalQueue {
 
     pub fn clear(&mut self) {
         let Self { jobs, costly_job, costly_turn, .. } = *self;
-        *self = Self { jobs, costly_job, costly_turn, ..Self::default() };
+        let forgers = std::mem::take(&mut self.forgers);
+        *self = Self { jobs, costly_job, costly_turn, forgers, ..Self::default() };
     }
 
     pub fn is_checking(&self) -> bool {
@@ -231,10 +236,12 @@ impl ProposalQueue {
     /// Takes the result of a job of [`Self::check_signatures`]. It is dropped if the queue has been cleared since.
     pub fn on_batch_checked(&mut self, batch: CheckedBatch) {
         self.jobs -= 1;
+        self.forgers.extend(&batch.forgers);
         if self.names.as_ref().is_some_and(|names| batch.is_from(names)) {
             let job = self.running_due.iter().position(|&due| due == batch.due);
             self.running_due.remove(job.expect("each job of this term is listed"));
             self.has_checked = true;
+            trace::requests("checked", None, &batch.requests);
             self.checking -= batch.given;
             self.ready_bytes += batch.bytes;
             if !batch.requests.is_empty() {
@@ -308,8 +315,9 @@ impl ProposalQueue {
         let names = self.names(rng).clone();
         let due = std::mem::replace(&mut self.next_due, now);
         self.running_due.push(due);
-        let check =
-            BatchCheck { slices: self.unchecked.take(self.grown(limits::CHECK_BATCH), room), names, due };
+        let taken = self.unchecked.take(self.grown(limits::CHECK_BATCH), room);
+        let (suspect, slices) = taken.into_iter().partition(|slice| self.forgers.contains(&slice.from));
+        let check = BatchCheck { slices, suspect, names, due };
         self.checking += check.requests().count();
         check
     }

@@ -27,6 +27,8 @@ const LEAST_SEATS: usize = 25;
 /// Consecutive requests of one forwarded batch.
 #[derive(Debug)]
 pub(super) struct Slice {
+    /// The member that forwarded it.
+    pub from: FlowKey,
     batch: Arc<[Request]>,
     range: Range<usize>,
     came: Time,
@@ -48,7 +50,7 @@ impl Slice {
         }
         let range = self.range.start..self.range.start + taken;
         self.range.start = range.end;
-        (Self { batch: self.batch.clone(), range, came: self.came }, bytes)
+        (Self { batch: self.batch.clone(), range, ..*self }, bytes)
     }
 }
 
@@ -100,7 +102,7 @@ impl Unchecked {
         for (range, is_light) in [(0..light, true), (light..batch.len(), false)] {
             if !range.is_empty() {
                 self.requests += range.len();
-                let slice = Slice { batch: batch.clone(), range, came: now };
+                let slice = Slice { from: flow.key.1, batch: batch.clone(), range, came: now };
                 let dropped = self.queue.push_or_pass(flow, slice, size, is_light);
                 self.requests -= dropped.iter().map(|slice| slice.range.len()).sum::<usize>();
             }

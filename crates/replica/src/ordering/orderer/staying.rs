@@ -26,7 +26,7 @@ impl Orderer {
     /// Objects to the leader if there is reason to, and follows what others have objected.
     pub fn object(&mut self, env: &mut Env, service: Service, own: Option<MemberId>) {
         let (cx, view) = (env.cx, env.safety.view());
-        let EpochState { pending, tree, voter, .. } = &self.epoch;
+        let EpochState { pending, tree, .. } = &self.epoch;
         let certified = env.safety.high_qc().vote_data.block;
         let may_lack = service.has_ledger && certified.height > tree.root().height;
         let seen = Seen {
@@ -37,7 +37,7 @@ impl Orderer {
             share: env.peers.share_of_blocks(cx),
             first_listed: service.first_listed,
             has_own_overdue: service.has_own_overdue,
-            is_barred: voter.is_barred(view),
+            is_quorum_saturated: false,
             dated: tree
                 .get(tree.head())
                 .map(BlockNode::header)
@@ -47,14 +47,13 @@ impl Orderer {
             committed: env.safety.committed_height(),
             gap: may_lack.then(|| pending.gap_below(certified, tree)).flatten(),
         };
-        let distance = if cx.leads(view) { Duration::ZERO } else { env.peers.distance(&cx.leader(view)) };
-        let grievance = env.pacemaker.poll_grievance(cx, seen, distance, env.out);
+        let grievance = env.pacemaker.poll_grievance(cx, seen, env.peers, env.out);
         if let Some(grievance) = env.pacemaker.stay_mut().poll(cx, grievance, env.peers, env.out) {
             let leader = cx.committee[cx.committee.leader(view)].member;
             env.out.reached(Milestone::Objected { view, leader, grievance });
             own.into_iter().for_each(|member| self.note_objection(cx, member, view, grievance));
         }
-        if !env.pacemaker.stay().is_calm(cx) && self.budget.is_earning() {
+        if !env.pacemaker.stay().earns(cx) && self.budget.is_earning() {
             // The leader may have yet to hear. But whatever it counts on until then was proposed a round ago.
             self.budget.stop_earning_above(self.highest_height());
         }
@@ -86,14 +85,14 @@ impl Orderer {
         let (cx, view) = (env.cx, env.safety.view());
         let EpochState { proposer, tree, solicitation, .. } = &mut self.epoch;
         if env.pacemaker.stay().is_calm(cx)
-            && (env.pacemaker.timing().should_sit_out() || solicitation.is_for(view))
+            && (env.pacemaker.should_give_way(cx) || solicitation.is_for(view))
         {
             env.pacemaker.stay_mut().cut_short(cx.now);
         }
         // Voters learn of this commit from the next block's justify at the latest.
         let committed = env.safety.high_qc().vote_data.commits.and_then(|commit| tree.get(commit.block));
         let bytes = committed.filter(|node| node.header().view == view).map_or(0, |node| node.view_bytes);
-        let earned = env.pacemaker.stay().is_calm(cx).then_some(bytes);
+        let earned = env.pacemaker.stay().earns(cx).then_some(bytes);
         proposer.follow(cx.now, env.pacemaker.term_ends(cx), earned);
     }
 

@@ -4,8 +4,7 @@ use epochal_protocol::{Header, PublicKey, QuorumSignature, View, VoteData};
 
 use super::{Env, Orderer, Outcome};
 use crate::Message;
-use crate::blocks::{Parcel, Shard};
-use crate::limits::WINDOW;
+use crate::blocks::Parcel;
 use crate::ordering::routes;
 
 impl Orderer {
@@ -46,7 +45,7 @@ impl Orderer {
     }
 
     /// Sends out a block of our own.
-    pub(super) fn send_block(&self, env: &mut Env, parcel: Parcel) {
+    pub(super) fn send_block(&mut self, env: &mut Env, parcel: Parcel) {
         let header = parcel.block.header();
         if routes::is_passed_on(env.cx, env.peers, header) && !self.epoch.solicitation.is_for(header.view) {
             let mut to = routes::for_every_seat(env.cx, env.peers, header.rank());
@@ -56,7 +55,7 @@ impl Orderer {
             );
             env.out.send_all(to, Message::Block(parcel.block));
         } else {
-            parcel.send_to_all(env.peers, env.out);
+            self.deal(env, parcel);
         }
     }
 
@@ -70,24 +69,6 @@ impl Orderer {
         {
             self.epoch.passed_on = header.rank();
             env.out.send_all(routes::onward(env.cx, env.peers, header.rank()), Message::Block(block));
-        }
-    }
-
-    /// Takes a verified shard from its leader. A TC goes round in two hops, so the first shards of a view can overtake it.
-    pub(super) fn keep_if_early(&mut self, env: &Env, shard: &Shard) {
-        if env.cx.is_vast()
-            && shard.proposal.header.view == env.safety.view().next()
-            && self.epoch.early_shards.len() < WINDOW as usize
-        {
-            self.epoch.early_shards.push(shard.clone());
-        }
-    }
-
-    pub(super) fn relay_early_shards(&mut self, env: &mut Env) {
-        for shard in std::mem::take(&mut self.epoch.early_shards) {
-            let (leader, at) = (env.cx.leader(shard.proposal.header.view), shard.proposal.header.reference());
-            // It was verified when it came.
-            _ = self.relay(env, leader, at, shard);
         }
     }
 

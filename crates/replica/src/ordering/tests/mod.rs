@@ -1,6 +1,7 @@
 //! The tests of the parts that order blocks, and the steps that they share.
 
 mod collecting;
+mod complaints;
 mod orderer;
 mod proposer;
 mod staying;

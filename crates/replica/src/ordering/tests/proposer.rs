@@ -4,7 +4,7 @@ use epochal_consensus::Signed;
 use epochal_protocol::{Block, Time};
 
 use super::fail_views_until;
-use crate::blocks::{BlockBody, Relays};
+use crate::blocks::{BlockBody, Dealer, Relays};
 use crate::mempool::proposal_queue::tests::transfers;
 use crate::ordering::proposer::{Content, HandoverBlock, Proposer, Supply};
 use crate::ordering::timing::Timing;
@@ -64,7 +64,7 @@ impl Scene {
         let Some(Signed::Proposal(proposal)) = cosigner.serve(safety).pop() else { panic!("no proposal") };
         let parcel = self.proposer.publish(safety.view(), proposal, peers, out).unwrap();
         let block = parcel.block.clone();
-        parcel.send_to_all(peers, out);
+        Dealer::default().send(cx, peers, parcel, out);
         block
     }
 

@@ -45,6 +45,42 @@ fn an_objection_to_the_next_view_is_kept_for_it_and_no_other_is() {
 }
 
 #[test]
+fn an_objection_stops_the_earning_once_a_lone_node_could_have_objected_and_at_the_leader_first() {
+    let mut f = Fixture::with_stakes(&[1; 30]);
+    f.cx.full_term = TERM;
+    let view_where = |leads| (1..).map(View).find(|&view| f.cx.leads(view) == leads).unwrap();
+    let mut stays = [false, true, false].map(|leads| Stay::new(view_where(leads), f.cx.now));
+    for (stay, leads) in stays[1..].iter_mut().zip([true, false]) {
+        stay.on_objection(&f.cx, node(1), view_where(leads), WithheldBlocks);
+        stay.on_block(f.cx.now);
+    }
+    let after_each = [990, 20, 250].map(|step| {
+        f.advance(millis(step));
+        stays.each_ref().map(|stay| stay.earns(&f.cx))
+    });
+    assert_eq!(after_each, [[true, true, true], [true, false, true], [true, false, false]]);
+}
+
+#[test]
+fn a_voter_lets_a_leader_earn_for_as_long_as_that_does_however_late_it_entered_the_view() {
+    let mut f = Fixture::with_stakes(&[1; 30]);
+    f.cx.full_term = TERM;
+    let views = [false, true].map(|leads| (1..).map(View).find(|&view| f.cx.leads(view) == leads).unwrap());
+    let [mut voter, mut leader] = views.map(|view| {
+        f.advance(millis(600));
+        let mut stay = Stay::new(view, f.cx.now);
+        stay.on_objection(&f.cx, node(1), view, WithheldBlocks);
+        stay
+    });
+    let after_each = [990, 20, 250].map(|step| {
+        [&mut voter, &mut leader].into_iter().for_each(|stay| stay.on_block(f.cx.now));
+        f.advance(millis(step));
+        [voter.earns(&f.cx), leader.earns(&f.cx)]
+    });
+    assert_eq!(after_each, [[true, true], [true, false], [false, false]]);
+}
+
+#[test]
 fn nobody_objects_where_leaders_rotate() {
     let mut f = Fixture::new();
     let mut stay = Stay::new(View(1), f.cx.now);
@@ -52,6 +88,7 @@ fn nobody_objects_where_leaders_rotate() {
     assert!(!stay.on_objection(&f.cx, node(1), View(1), LateRequests));
     assert_eq!(stay.poll(&f.cx, Some(LateRequests), &f.peers, &mut f.out), None);
     assert!(f.sent().is_empty() && !stay.is_calm(&f.cx) && stay.ends(&f.cx) == f.cx.now);
+    assert!(!stay.earns(&f.cx));
 }
 
 /// A node whose oldest request has always waited for half a second, under leaders that are allowed a quarter.
@@ -81,7 +118,7 @@ impl Queue {
                 first_listed: None,
                 share: 0.1,
                 has_own_overdue: false,
-                is_barred: false,
+                is_quorum_saturated: false,
                 dated: None,
                 certified: Height(0),
                 committed: Height(0),
@@ -126,6 +163,16 @@ fn a_leader_that_keeps_the_node_busy_must_still_give_it_its_share_and_place_what
     assert_eq!([10, 2].map(placing), [None, Some(PassedOver)]);
     let listed = RequestId { sender: Sender::Client(ClientId(0)), sequence: Sequence(0) };
     assert_eq!(Queue::new().lead(100, |seen, _| seen.first_listed = Some(listed)), Some(PassedOver));
+}
+
+#[test]
+fn a_node_that_is_left_out_remembers_that_through_a_replay() {
+    let steps = std::cell::Cell::new(0);
+    let grievance = Queue::new().lead(100, |seen, watch| {
+        (seen.is_ready, seen.with_leader) = (steps.replace(steps.get() + 1) % 1500 < 500, Some(Time(0)));
+        watch.on_placed(Placed { own: 0, total: 100 })
+    });
+    assert_eq!((grievance, steps.get()), (Some(PassedOver), 1501));
 }
 
 #[test]

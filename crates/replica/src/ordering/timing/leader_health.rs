@@ -77,7 +77,11 @@ impl LeaderHealth {
         let late = |term: &&Term| SELDOM * term.in_time < term.rounds;
         let is_slow = (is_starved && self.overtaken.count_ones() >= OVERTAKEN)
             || telling.take(TERMS_LATE).filter(late).count() == TERMS_LATE;
-        is_slow && self.past.len() - self.terms().count() < MOST_VACANT
+        is_slow && self.has_leaders_to_spare()
+    }
+
+    pub fn has_leaders_to_spare(&self) -> bool {
+        self.past.len() - self.terms().count() < MOST_VACANT
     }
 }
 

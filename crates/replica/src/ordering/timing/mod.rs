@@ -5,6 +5,7 @@ mod leader_health;
 mod local_delay;
 mod own_delay;
 mod pacer;
+mod step_time;
 mod sync_time;
 mod usual_round;
 
@@ -19,6 +20,8 @@ use self::leader_health::LeaderHealth;
 use self::local_delay::LocalDelay;
 use self::own_delay::OwnDelay;
 use self::pacer::{LONGEST_ROUND, Pacer};
+pub(super) use self::step_time::Speed;
+use self::step_time::StepTime;
 pub(crate) use self::sync_time::Recorder;
 use self::sync_time::SyncTime;
 use self::usual_round::UsualRound;
@@ -43,6 +46,7 @@ pub(crate) struct Timing {
     usual_round: UsualRound,
     backlogs: Backlogs,
     own_delay: OwnDelay,
+    step_time: StepTime,
     quorum_delay: Duration,
     slowest_delay: Duration,
     own_sync: SyncTime,
@@ -98,6 +102,31 @@ impl Timing {
     /// Our disk, a worker or the executor has done a step that a vote waits for, which `began` then.
     pub fn on_step(&mut self, began: Time, now: Time) {
         self.own_delay.note(began, now);
+    }
+
+    /// One that needed only processors `took` so long.
+    pub fn on_computed(&mut self, took: Duration, now: Time) {
+        self.step_time.note(took, now);
+    }
+
+    /// The mean of those steps.
+    pub fn mean_step(&self) -> Duration {
+        self.step_time.mean()
+    }
+
+    /// Takes the same figure of the quickest quorum that does without this node, if that is known.
+    pub fn compare_steps(&mut self, quorum: Option<Duration>) {
+        self.step_time.compare(quorum);
+    }
+
+    /// Whether this node should leave a long term to a quicker one.
+    pub fn is_sluggish(&self) -> bool {
+        self.speed() <= Speed::Sluggish
+    }
+
+    /// How it compares with a quorum. While many views are vacant, any node will do.
+    pub fn speed(&self) -> Speed {
+        if self.health.has_leaders_to_spare() { self.step_time.speed() } else { Speed::Fit }
     }
 
     pub fn on_recorded(&mut self, recorder: Recorder, took: Duration) {

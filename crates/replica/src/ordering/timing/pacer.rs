@@ -80,7 +80,9 @@ impl Pacer {
     /// Whether a confirmation would come well before the next block's votes, and there is time to spare for it. It
     /// saves more the longer the round trip is, and is then worth a longer wait for a processor.
     pub fn favours_confirming(&self, least: Duration, round_trip: Duration) -> bool {
-        WAITS_APART * self.starved <= 2 * least + round_trip && self.qc_latency >= 3 * least / 2
+        // A new leader has timed rounds only from afar, where it saw each block late.
+        let round = self.qc_latency.max(round_trip);
+        WAITS_APART * self.starved <= 2 * least + round_trip && round >= 3 * least / 2
     }
 
     pub fn starved(&self) -> Duration {

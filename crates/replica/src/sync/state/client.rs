@@ -159,7 +159,7 @@ impl StateSyncClient {
         else {
             return;
         };
-        let bytes = borsh::object_length(&answer).unwrap_or(0);
+        let bytes = answer.unpacked_bytes();
         self.progress.received_bytes += bytes as u64;
         if subject != Subject::Effects {
             self.pace.on_answer(bytes);
@@ -359,6 +359,8 @@ impl StateSyncClient {
     fn record_progress(&mut self) {
         let Some(pass) = &mut self.pass else { return };
         let tail = pass.tail.end().expect("the tail has begun");
+        debug_assert!(pass.tail.gap().is_none(), "progress is recorded only on unbroken effects");
+        debug_assert!(tail.position >= pass.floor, "the log never moves back");
         let oldest_wanted = pass.plan.oldest_asked().unwrap_or(tail.position).min(pass.tail.previous_end());
         pass.settled = pass.settled.max(if pass.plan.is_done() { tail.position } else { oldest_wanted });
         let progress =

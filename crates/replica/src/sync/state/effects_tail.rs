@@ -96,6 +96,7 @@ impl EffectsTail {
         }
         let head = self.head.as_ref().expect("effects lead to a head").0.ledger_head;
         self.previous_end = self.end.map_or(head.position, |end| end.position);
+        debug_assert!(head.position >= self.previous_end, "the tail only grows");
         self.end = Some(EffectsMark { position: head.position, hash: head.effects_hash });
         // A server that is behind can confirm the tail as it stands, which shows nothing about later effects.
         if head.position > self.previous_end {

@@ -23,9 +23,11 @@ pub const MAX_ANSWER_BYTES: usize = 1 << 20;
 /// The most effects that fit in a message, beside a commit proof and a frontier.
 pub const MAX_RUN_BYTES: usize = crate::limits::MAX_MESSAGE_BYTES - (16 << 10);
 /// Up to so many seats serve chunks at each one's full rate, and more of them no faster in all.
-pub const FULL_RATE_SEATS: usize = 32;
+pub const FULL_RATE_SEATS: usize = 64;
 /// So few entries are always caught up on, as entries or as effects, however small the state.
 const FEW_ENTRIES: u64 = 500_000;
+/// Fetching so much of the state takes about as long as gaining one entry in a replay.
+const STATE_BYTES_PER_ENTRY: u64 = 256;
 /// So few bytes of entries are always replayed. It takes a few seconds.
 const FEW_BYTES: u64 = 128 << 20;
 /// The executor is always given this long for a replay, and a second for each MiB of state if that is longer.
@@ -97,9 +99,9 @@ impl Default for StateSyncTuning {
 }
 
 impl StateSyncTuning {
-    /// Replaying an entry takes about as long as fetching a KiB of the state.
+    /// A replay gains about 200,000 entries a second on a busy log, and a sync fetches about 50 MB.
     pub(crate) fn prefers_state_sync(&self, entries_behind: u64, state_bytes: u64) -> bool {
-        entries_behind > self.far_entries.unwrap_or(FEW_ENTRIES.max(state_bytes >> 10))
+        entries_behind > self.far_entries.unwrap_or(FEW_ENTRIES.max(state_bytes / STATE_BYTES_PER_ENTRY))
     }
 
     /// Whether a replay of so many bytes would take longer than the state. A batch is hundreds of times an ordinary entry.

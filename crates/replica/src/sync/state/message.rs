@@ -72,6 +72,12 @@ pub enum StateSyncAnswer {
 }
 
 impl StateSyncAnswer {
+    /// Its size, with any pages as they are. That is what must be hashed and written, so rates count it.
+    pub(crate) fn unpacked_bytes(&self) -> usize {
+        let saved = if let Self::Chunk { chunk, .. } = self { chunk.saved_bytes() } else { 0 };
+        borsh::object_length(self).unwrap_or(0) + saved
+    }
+
     /// The commit proof that it carries, which has yet to be verified.
     pub(crate) fn commit_proof(&self) -> Option<&CommitProof> {
         match self {

@@ -1,4 +1,4 @@
-//! State sync: fetching the state from peers while it changes. `docs/state.md` gives the argument.
+//! State sync: fetching the state from peers while it changes. `docs/internals/state.md` gives the argument.
 //!
 //! No one takes a snapshot. The [`StateSyncClient`] asks many peers for chunks, each of which is proved against
 //! whatever its server had committed at the time, so the file comes to hold words of many ages. Meanwhile it

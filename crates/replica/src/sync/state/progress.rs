@@ -8,7 +8,6 @@ pub struct StateSyncProgress {
     /// What has crossed the wire.
     pub received_bytes: u64,
     /// How much of its own file the node has read and hashed, to compare it with its peers'.
-    #[serde(default)]
     pub hashed_bytes: u64,
     /// How much of the state this pass has fetched, or found to be right already.
     pub done_bytes: u64,

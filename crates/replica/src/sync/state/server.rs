@@ -2,6 +2,7 @@
 //!
 //! The server keeps nothing for its clients. Chunks come from the committed state, and effects from the log.
 
+use epochal_flow::RateLimiter;
 use epochal_ledger::{Chunk, DraftChunk, Tip};
 use epochal_protocol::{CommitProof, Position, PublicKey, Time};
 use epochal_storage::{EffectsRun, SalvageOffer};
@@ -20,7 +21,9 @@ const MAX_WAITING: usize = 2048;
 pub struct StateSyncServer {
     max_answer_bytes: usize,
     queue: ServingQueue<Fetch<Request>, 2>,
-    /// How many times its size a chunk counts against the rate.
+    /// Chunks also keep to this server's part of the committee's rate, against which each counts `weight` times its size. Effects
+    /// do not wait for that. A client asks for one run at a time, and would fall behind a busy log.
+    chunk_limiter: RateLimiter,
     weight: usize,
     /// A chunk is charged for when its draft shows its size, so only one is drafted at a time.
     is_drafting: bool,
@@ -40,6 +43,7 @@ impl StateSyncServer {
         Self {
             max_answer_bytes: tuning.served_effects_bytes.min(MAX_ANSWER_BYTES),
             queue: ServingQueue::new(tuning.serve_mib_per_second, MAX_WAITING),
+            chunk_limiter: RateLimiter::new(tuning.serve_mib_per_second),
             weight: 1,
             is_drafting: false,
         }
@@ -77,8 +81,9 @@ impl StateSyncServer {
 
     /// Takes the next request, if it is time to. Only a state whose committed head has a commit proof can be served, but for salvage.
     pub fn advance(&mut self, now: Time, proven: Option<(&Tip, &CommitProof)>) -> Option<StateSyncAction> {
+        let may_draft = now >= self.may_draft_at();
         let (turn, Fetch { peer, request: Request { id, at_least, want }, .. }) =
-            self.queue.pop(now, self.is_free())?;
+            self.queue.pop(now, |kind| kind == EFFECTS || may_draft)?;
         let Turn { kind, flow } = turn;
         self.queue.charge(now, turn, READ_OVERHEAD_BYTES);
         if let Want::Salvage(want) = want {
@@ -133,7 +138,8 @@ impl StateSyncServer {
             self.queue.end_read(CHUNKS);
             return answer(peer, id, StateSyncAnswer::NotNow);
         };
-        self.queue.charge(now, Turn { kind: CHUNKS, flow }, self.weight * draft.bytes());
+        self.queue.charge(now, Turn { kind: CHUNKS, flow }, draft.bytes());
+        self.chunk_limiter.charge(now, self.weight * draft.bytes());
         StateSyncAction::Store(StateSyncTask::Serve(draft, delivery))
     }
 
@@ -194,12 +200,12 @@ impl StateSyncServer {
 
     /// When [`Self::advance`] next has something to do, unless a read finishes first.
     pub fn deadline(&self) -> Time {
-        self.queue.deadline(self.is_free())
+        let [chunks, effects] = [CHUNKS, EFFECTS].map(|only| self.queue.deadline(|kind| kind == only));
+        effects.min(chunks.max(self.may_draft_at()))
     }
 
-    fn is_free(&self) -> impl Fn(usize) -> bool + use<> {
-        let is_drafting = self.is_drafting;
-        move |kind| kind == EFFECTS || !is_drafting
+    fn may_draft_at(&self) -> Time {
+        if self.is_drafting { Time::NEVER } else { self.chunk_limiter.ready_at() }
     }
 }
 

@@ -86,6 +86,11 @@ impl Journal {
         self.frames.sync(&*self.file)
     }
 
+    /// Whether all records are durable.
+    pub fn is_synced(&self) -> bool {
+        self.frames.unsynced() == 0
+    }
+
     /// Reads a run back. One that has been corrupted reads as empty, so the sync ends with the wrong root and is
     /// followed by a whole pass.
     pub fn run_at(&self, offset: u64) -> Result<Vec<Effects>> {

@@ -17,7 +17,9 @@ mod pending;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use epochal_ledger::{CHUNK_DEPTH, ChunkIndex, Effects, Held, PAGES_PER_CHUNK, PageIndex, ProvedChunk, Tip};
+use epochal_ledger::{
+    CHUNK_DEPTH, CacheMemory, ChunkIndex, Effects, Held, PAGES_PER_CHUNK, PageIndex, ProvedChunk, Tip,
+};
 use epochal_protocol::{Hash, Position};
 
 use crate::data_dir::DataDir;
@@ -49,6 +51,8 @@ pub struct StateSync {
     spans: VecDeque<Span>,
     pending: Pending,
     buffer: ChunkBuffer,
+    /// For the ledger that the sync will give.
+    pub memory: CacheMemory,
     /// The file's oldest watermark and the chunk that was found damaged, if this began with either.
     filed: Option<Position>,
     suspect: Option<ChunkIndex>,
@@ -74,6 +78,8 @@ pub struct Remainder {
     pub first: Position,
     /// The last value of every word from those effects that the file may lack.
     pub effects: Vec<Effects>,
+    /// For the ledger's cache.
+    pub memory: CacheMemory,
 }
 
 impl StateSync {
@@ -144,6 +150,7 @@ impl StateSync {
             spans: VecDeque::new(),
             pending: Pending::default(),
             buffer: ChunkBuffer::default(),
+            memory: CacheMemory::default(),
             filed: None,
             suspect: None,
             salvage: None,
@@ -205,6 +212,7 @@ impl StateSync {
             }
             state.set_redo_from(None)?;
         }
+        debug_assert!(!state.is_in_use(), "no ledger reads a file that state sync writes");
         state.write(chunk.pages())?;
         if self.repairs.is_none() {
             self.pending.set_held(chunk.index(), position);
@@ -239,7 +247,7 @@ impl StateSync {
         };
         self.deal(state, tip, usize::MAX)?;
         let marks = self.repairs.unwrap_or(Watermarks::all_at(first));
-        Ok(Remainder { marks, first, effects: self.pending.into_effects() })
+        Ok(Remainder { marks, first, effects: self.pending.into_effects(), memory: self.memory })
     }
 
     fn join(&mut self, progress: SyncProgress) {
@@ -263,6 +271,10 @@ impl StateSync {
                     self.pending.add(effects.words().filter(|&(page, ..)| !is_among(&left, page)), until);
                 }
                 while let Some(words) = self.pending.take_chunk_if_over(budget) {
+                    debug_assert!(
+                        self.journal.is_synced(),
+                        "a word reaches the pages only after its effects"
+                    );
                     state.rewrite(&words, &mut self.buffer)?;
                 }
             }

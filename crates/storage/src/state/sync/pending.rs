@@ -1,5 +1,6 @@
 //! The changed words that fetched chunks still lack, and the order in which those chunks are rewritten.
 //!
+//! Most of a busy log's words overwrite others that are still waiting, and only the last of those is kept.
 //! When the words outgrow their budget, a cursor takes the chunks in turn. Under uniform traffic a chunk then has
 //! twice the mean number of words when its turn comes, so each rewrite does as much good as the budget allows.
 
@@ -11,6 +12,7 @@ use epochal_protocol::Position;
 
 use super::journal::HeldChunks;
 use crate::state::dirty_words::Word;
+use crate::state::latest::{keep_latest, push_latest};
 
 /// A word's byte offset in its chunk, and its value.
 type PackedWord = (u32, [u8; 8]);
@@ -32,7 +34,7 @@ pub struct Pending {
 struct Chunk {
     /// Its pages hold every effect up to this position.
     held: Position,
-    /// Oldest first.
+    /// Those at the same offset are oldest first.
     words: Vec<PackedWord>,
 }
 
@@ -65,8 +67,9 @@ impl Pending {
             let chunk = self.chunks.entry(index).or_default();
             if chunk.held < until {
                 let offset = (page.0 - index.first_page().0) as usize * PAGE_BYTES + offset;
-                chunk.words.push((offset as u32, value));
-                self.words += 1;
+                self.words -= chunk.words.len();
+                push_latest(&mut chunk.words, (offset as u32, value));
+                self.words += chunk.words.len();
             }
         }
     }
@@ -102,12 +105,26 @@ impl Pending {
 
 /// The last value of each word, ascending.
 fn latest(chunk: ChunkIndex, mut words: Vec<PackedWord>) -> Vec<Word> {
-    words.reverse();
-    words.sort_by_key(|&(offset, _)| offset);
-    words.dedup_by_key(|&mut (offset, _)| offset);
+    keep_latest(&mut words);
     let unpack = |(offset, value): PackedWord| {
         let (nth, offset) = (offset as usize / PAGE_BYTES, offset as usize % PAGE_BYTES);
         (PageIndex(chunk.first_page().0 + nth as u64), offset, value)
     };
     words.into_iter().map(unpack).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_that_are_overwritten_again_and_again_cause_no_rewrite() {
+        let block = |nth: u64| (0..100).map(move |page| (PageIndex(page), 8, nth.to_le_bytes()));
+        let (mut pending, budget) = (Pending::default(), 300 * size_of::<PackedWord>());
+        for nth in 1..=1000 {
+            pending.add(block(nth), Position(nth));
+            assert!(pending.take_chunk_if_over(budget).is_none(), "at block {nth}");
+        }
+        assert_eq!(pending.into_effects(), [Effects::from_words(block(1000))]);
+    }
 }

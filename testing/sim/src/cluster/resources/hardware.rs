@@ -35,6 +35,8 @@ pub struct HostSpec {
     pub cores: usize,
     /// How many times longer work takes here than the table of costs says.
     pub slowdown: f64,
+    /// The part of a working thread's time for which the hypervisor withholds its processor.
+    pub steal_percent: u8,
     /// What it can send, in Mbit/s.
     pub egress_mbit: u32,
     /// What it can receive, in Mbit/s.
@@ -46,11 +48,12 @@ pub struct HostSpec {
 }
 
 impl Default for HostSpec {
-    /// A virtual machine like those that `docs/performance.md` measures, where a vote's two syncs take 2.5 ms.
+    /// A virtual machine like those that `docs/reference/performance.md` measures, where a vote's two syncs take 2.5 ms.
     fn default() -> Self {
         Self {
             cores: 8,
             slowdown: 1.0,
+            steal_percent: 0,
             egress_mbit: 10_000,
             ingress_mbit: 10_000,
             disk_mb: 1_000,
@@ -110,6 +113,11 @@ impl RoundTrips {
     pub fn even(sites: usize, round_trip: Duration) -> Self {
         let row = |from| (0..sites).map(|to| if from == to { Duration::ZERO } else { round_trip }).collect();
         Self((0..sites).map(row).collect())
+    }
+
+    /// How many sites there are.
+    pub fn sites(&self) -> usize {
+        self.0.len()
     }
 
     /// The site of a machine or a client. Both are dealt over the sites in turn.

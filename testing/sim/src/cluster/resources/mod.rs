@@ -24,6 +24,7 @@ pub(crate) mod long_haul;
 mod runtime;
 mod scheduler;
 mod stages;
+mod steal;
 mod threads;
 mod utilisation;
 

@@ -168,6 +168,7 @@ pub(crate) enum Stage {
 pub(crate) enum Thread {
     Ordering,
     Executor,
+    Hasher,
     Worker(usize),
     Peers(usize),
     Api(usize),

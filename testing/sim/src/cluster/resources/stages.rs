@@ -8,6 +8,7 @@ use super::costs::Costs;
 use super::hardware::Hardware;
 use super::runtime::{Host, Runtime, Stage, Step, Thread};
 use super::scheduler::Queue;
+use super::steal;
 use crate::cluster::participants::START_TIME;
 use crate::world::SimEvent;
 use crate::{MachineId, Verdict, World};
@@ -77,7 +78,11 @@ impl World {
     }
 
     /// Has a stage spend so long on something, after all that it was given before. Only on a connection do urgent messages go first.
-    pub(super) fn enqueue(&mut self, id: MachineId, stage: Stage, work: Duration, then: Step) {
+    pub(super) fn enqueue(&mut self, id: MachineId, stage: Stage, mut work: Duration, then: Step) {
+        if matches!(stage, Stage::Thread(_)) {
+            let percent = self.host(id).spec.steal_percent;
+            work += steal::during(work, percent, &mut self.rng);
+        }
         let queue = self.queue(id, stage);
         match then.class_on_wire() {
             Some(class) => {

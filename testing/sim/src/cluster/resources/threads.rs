@@ -61,6 +61,12 @@ impl World {
         self.run_on(id, Thread::Executor, cost, Step::Executor(then));
     }
 
+    /// Keeps the hasher busy with a job that has been run.
+    pub(crate) fn spend_hashing(&mut self, id: MachineId, noted: &[Usage], then: Box<ExecutorEvent>) {
+        let cost = self.costs().event + self.costs().of_usage(noted);
+        self.run_on(id, Thread::Hasher, cost, Step::Executor(then));
+    }
+
     /// A job that a vote waits for passes the others, as in the node.
     pub(crate) fn queue_job(&mut self, id: MachineId, job: Job) {
         self.queue_job_since(id, job, self.now);

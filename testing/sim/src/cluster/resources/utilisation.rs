@@ -15,6 +15,8 @@ pub enum Resource {
     Ordering,
     /// The thread that owns the ledger.
     Executor,
+    /// The thread that hashes large blocks.
+    Hasher,
     /// The threads that run jobs.
     Workers,
     /// The thread that carries consensus traffic.
@@ -39,9 +41,10 @@ pub enum Resource {
 
 impl Resource {
     /// Those that are a node's threads.
-    pub const THREADS: [Self; 8] = [
+    pub const THREADS: [Self; 9] = [
         Self::Ordering,
         Self::Executor,
+        Self::Hasher,
         Self::Workers,
         Self::Peers,
         Self::Api,
@@ -58,6 +61,7 @@ impl fmt::Display for Resource {
         f.pad(match self {
             Self::Ordering => "ordering thread",
             Self::Executor => "executor",
+            Self::Hasher => "hasher",
             Self::Workers => "workers",
             Self::Peers => "peer threads",
             Self::Api => "API threads",
@@ -81,6 +85,7 @@ impl BusyTime {
         let resource = match thread {
             Thread::Ordering => Resource::Ordering,
             Thread::Executor => Resource::Executor,
+            Thread::Hasher => Resource::Hasher,
             Thread::Worker(_) => Resource::Workers,
             Thread::Peers(_) => Resource::Peers,
             Thread::Api(_) => Resource::Api,

@@ -1,4 +1,4 @@
-//! The lab's `events.csv`: what happens to the validators, and when. `docs/lab.md` describes the actions.
+//! The lab's `events.csv`: what happens to the validators, and when. `docs/internals/lab.md` describes the actions.
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -97,7 +97,7 @@ impl FromStr for ScriptedEvent {
             "stake" => Action::Stake { stake: number(value)? },
             "close-epoch" => Action::CloseEpoch,
             "lie" => Action::Lie(value.parse()?),
-            _ => return Err(format!("`{name}` is not an action; docs/lab.md lists them")),
+            _ => return Err(format!("`{name}` is not an action; docs/internals/lab.md lists them")),
         };
         let (roles, listed): (Vec<_>, Vec<_>) =
             validators.split_whitespace().partition(|word| ["leader", "successor"].contains(word));

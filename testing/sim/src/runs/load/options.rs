@@ -37,6 +37,10 @@ pub struct Load {
     /// Has the clients run the SDK's polls, on a profile of so many evenly spaced founders
     #[arg(long, default_value_t = 0)]
     profile: usize,
+    /// Deals each site's clients to so many programs, which each learn for themselves how validators fare. The lab has one for each
+    /// site [default: all clients learn together]
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    programs_per_site: usize,
     /// Adds rude clients for the measured time; may be repeated
     #[arg(long, value_enum, value_name = "CASE")]
     pub(super) rude: Vec<Rudeness>,
@@ -106,6 +110,9 @@ pub struct Load {
     /// How long each host's processors take, in percent of the table of costs
     #[arg(long, value_delimiter = ',', default_value = "100")]
     cpu_percent: Vec<u16>,
+    /// How much of its processors' time each host withholds, in stalls of up to 1.5 s
+    #[arg(long, value_delimiter = ',', default_value = "0", value_parser = clap::value_parser!(u8).range(..100))]
+    steal_percent: Vec<u8>,
     /// The processor time to send or to receive one message [default: 10; a tunnel in user space takes several times that]
     #[arg(long)]
     message_us: Option<u64>,
@@ -175,6 +182,7 @@ impl Load {
                 skew: self.offer.skew,
                 busy_banks: self.busy_banks,
                 profile: self.profile,
+                programs_per_site: self.programs_per_site,
             }),
             ..Plan::calm(&stakes)
         }
@@ -188,6 +196,7 @@ impl Load {
         let spec = |host| HostSpec {
             cores: dealt(&self.cores, host).into(),
             slowdown: f64::from(dealt(&self.cpu_percent, host)) / 100.0,
+            steal_percent: dealt(&self.steal_percent, host),
             egress_mbit: dealt(&self.link_mbit, host),
             ingress_mbit: dealt(ingress_mbit, host),
             disk_mb: dealt(&self.disk_mb, host),

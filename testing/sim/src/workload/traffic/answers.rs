@@ -39,7 +39,7 @@ impl World {
         let is_served = matches!(outcome, Outcome::Proved(_));
         match call.purpose {
             Purpose::Submit(tag, _) => {
-                let from = &traffic.endpoints[&call.validator];
+                let from = &traffic.programs[call.client % traffic.programs.len()].endpoints[&call.validator];
                 if let Some(submission) = traffic.clients[call.client].on_outcome(now, from, tag, outcome) {
                     traffic.unsaved.remove(&submission);
                     traffic.stats.transfers[submission.0].saved = Some(elapsed);

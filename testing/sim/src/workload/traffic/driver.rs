@@ -1,9 +1,8 @@
 //! Makes calls fall due, and sends them where each client's policy says.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_client::policy::{Action, Progress, Validator};
+use epochal_client::policy::{Action, Validator};
 use epochal_protocol::Time;
 use epochal_replica::{Call, CallId, Reply};
 use epochal_workload::Rudeness;
@@ -11,7 +10,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_distr::Exp1;
 
-use super::polite::{Endpoint, PoliteClient, Submission};
+use super::polite::{Endpoint, PoliteClient, Program, Submission};
 use super::state::{OpenCall, Purpose, Source, Stream, Timing, Traffic, TrafficEvent, TrafficStats};
 use crate::cluster::participants::START_TIME;
 use crate::world::SimEvent;
@@ -19,6 +18,9 @@ use crate::{MachineId, Verdict, World};
 
 /// As in the lab's built-in load.
 const TRANSFERS_PER_READ: f64 = 10.0;
+
+/// A poll opens a connection, with TLS, and makes one call on it.
+const POLL_ROUND_TRIPS: u32 = 3;
 
 impl World {
     /// From now on the polite clients offer so many transfers a second, and a tenth as many reads.
@@ -42,11 +44,13 @@ impl World {
     }
 
     fn set_rate(&mut self, source: Source, per_second: f64) {
+        let sites = self.plan.hardware.as_ref().expect("the plan has hardware").round_trips.sites();
         let (latest, traffic) = (self.elapsed().as_secs_f64(), self.traffic());
         if traffic.clients.is_empty() {
-            let (progress, clients) =
-                (Arc::<Progress>::default(), traffic.accounts.population.clients as u64);
-            traffic.clients = (0..clients).map(|seed| PoliteClient::new(progress.clone(), seed)).collect();
+            let population = &traffic.accounts.population;
+            traffic.programs.resize_with((sites * population.programs_per_site).max(1), Program::default);
+            let dealt = (0..population.clients as u64).zip(traffic.programs.iter().cycle());
+            traffic.clients = dealt.map(|(seed, it)| PoliteClient::new(it.progress.clone(), seed)).collect();
         }
         traffic.streams.retain(|_, stream| stream.source != source);
         if per_second > 0.0 {
@@ -125,7 +129,8 @@ impl World {
     pub(super) fn hear_credit(&mut self, client: usize, validator: MachineId, credit: u32) {
         let (now, traffic) = (self.now, self.traffic());
         if let Some(polite) = traffic.clients.get_mut(client) {
-            polite.policy.on_credit(now, &traffic.endpoints[&validator], credit);
+            let program = &traffic.programs[client % traffic.programs.len()];
+            polite.policy.on_credit(now, &program.endpoints[&validator], credit);
             self.poll_client(client);
         }
     }
@@ -239,7 +244,15 @@ impl World {
             let mut order = traffic.validators.clone();
             order.shuffle(&mut traffic.rng);
             order.sort_by_key(|&id| id != home);
-            let endpoint = |id| traffic.endpoints.entry(id).or_insert_with(|| Endpoint::new(id)).clone();
+            let program = number % traffic.programs.len();
+            let endpoint = |id| {
+                let known =
+                    traffic.programs[program].endpoints.entry(id).or_insert_with(|| Endpoint::new(id));
+                if traffic.accounts.population.programs_per_site > 0 {
+                    known.health().on_polled(2 * POLL_ROUND_TRIPS * round_trips.one_way(number, id));
+                }
+                known.clone()
+            };
             client.policy.set_validators(order.into_iter().map(endpoint).collect());
         }
         for client in 0..traffic.clients.len() {

@@ -26,7 +26,7 @@ pub(super) enum Outcome {
     Failed(Fault),
 }
 
-/// A validator, as the clients know it. They share that knowledge, as they do in the lab.
+/// A validator, as the clients of one program know it.
 #[derive(Clone, Debug)]
 pub(super) struct Endpoint {
     pub machine: MachineId,
@@ -43,6 +43,14 @@ impl Validator for Endpoint {
     fn health(&self) -> &Health {
         &self.health
     }
+}
+
+/// What the clients of one program share.
+#[derive(Default)]
+pub(super) struct Program {
+    pub progress: Arc<Progress>,
+    /// Every validator that they have ever heard of.
+    pub endpoints: BTreeMap<MachineId, Endpoint>,
 }
 
 pub(super) struct PoliteClient {

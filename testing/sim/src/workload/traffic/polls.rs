@@ -31,7 +31,8 @@ impl World {
         }
         if poller.profile.is_empty() {
             let (seated, size) = (&traffic.validators, wanted.min(traffic.validators.len()));
-            let spaced = (0..size).map(|nth| traffic.endpoints[&seated[nth * seated.len() / size]].clone());
+            let spaced = (0..size)
+                .map(|nth| traffic.programs[0].endpoints[&seated[nth * seated.len() / size]].clone());
             poller.profile = spaced.collect();
         }
         if let Some(asked) = poller.schedule.claim(now, &poller.profile) {
@@ -46,7 +47,7 @@ impl World {
     pub(super) fn on_polled(&mut self, began: Time, validator: MachineId, reply: Option<Reply>) {
         if reply.is_none() {
             let (now, traffic) = (self.now, self.traffic());
-            traffic.endpoints[&validator].health().eject(now, Fault::Down);
+            traffic.programs[0].endpoints[&validator].health().eject(now, Fault::Down);
         }
         let answer = match reply.map(|reply| reply.answer) {
             Some(Ok(Response::Checkpoints { is_caught_up: true, .. })) => Answer::Vouches,
@@ -58,7 +59,7 @@ impl World {
         }
         let (now, traffic) = (self.now, self.traffic());
         if let Some((_, round)) = traffic.poller.round.as_mut().filter(|(since, _)| *since == began) {
-            round.on_answer(now, traffic.endpoints[&validator].clone(), answer);
+            round.on_answer(now, traffic.programs[0].endpoints[&validator].clone(), answer);
             self.advance_poll();
         }
     }
@@ -105,14 +106,15 @@ impl World {
         let traffic = self.traffic.as_mut().expect("the plan has a population");
         let latest = &self.history.latest_checkpoint().checkpoint;
         let runs = |key| self.machines.iter().position(|machine| machine.node_key == key);
-        let listed = |key| Vec::from_iter(runs(key).and_then(|id| traffic.endpoints.get(&id)).cloned());
+        let listed =
+            |key| Vec::from_iter(runs(key).and_then(|id| traffic.programs[0].endpoints.get(&id)).cloned());
         let is_other =
             |each: &&Endpoint| traffic.poller.profile.iter().all(|own| own.machine != each.machine);
         traffic.poller.committee = VouchedCommittee {
             seats: latest.next.iter().map(|seat| (seat.stake, listed(seat.node_key))).collect(),
             overdue_at: Some(overdue_at(latest.ledger_head.time, seconds(self.plan.epoch_seconds))),
             departed: Vec::new(),
-            others: traffic.endpoints.values().filter(is_other).cloned().collect(),
+            others: traffic.programs[0].endpoints.values().filter(is_other).cloned().collect(),
         };
     }
 }

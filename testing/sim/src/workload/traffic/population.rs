@@ -25,6 +25,8 @@ pub struct Population {
     pub busy_banks: usize,
     /// The founders in the profile that the polite clients poll. With none they make no polls, and believe every certificate.
     pub profile: usize,
+    /// The clients of one program share what they learn of validators. With none, all the clients do, and know no distances.
+    pub programs_per_site: usize,
 }
 
 /// A population at its place in the ledger, after the clients and accounts that every run has.

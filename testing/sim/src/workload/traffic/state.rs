@@ -11,7 +11,7 @@ use epochal_protocol::{
 };
 use epochal_replica::{CallId, Reply};
 
-use super::polite::{Endpoint, PoliteClient, Submission};
+use super::polite::{Endpoint, PoliteClient, Program, Submission};
 use super::population::Accounts;
 use crate::MachineId;
 
@@ -76,8 +76,8 @@ pub(crate) struct Traffic {
     pub(super) streams_begun: u64,
     /// The validators of the latest epoch that the clients have heard of.
     pub(super) validators: Vec<MachineId>,
-    /// Every validator that they have ever heard of.
-    pub(super) endpoints: BTreeMap<MachineId, Endpoint>,
+    /// The polite clients are dealt to them in turn. The first makes the polls.
+    pub(super) programs: Vec<Program>,
     pub(super) committees: BTreeMap<Epoch, Committee>,
     /// The latest commit proofs that were verified. As in the lab, the clients share that work.
     pub(super) verified: VecDeque<CommitProof>,
@@ -149,7 +149,7 @@ impl Traffic {
             streams: BTreeMap::new(),
             streams_begun: 0,
             validators: Vec::new(),
-            endpoints: BTreeMap::new(),
+            programs: Vec::new(),
             committees: BTreeMap::new(),
             verified: VecDeque::new(),
             latest: None,

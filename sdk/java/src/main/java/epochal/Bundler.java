@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * Signs one sender's concurrent transfers together, up to 64 at a time. {@code docs/paying.md} says how to recover
+ * Signs one sender's concurrent transfers together, up to 64 at a time. {@code docs/pay/rust.md} says how to recover
  * from a crash. There are no idempotency keys, and each payee's receipt and feed show the whole bundle.
  *
  * <p>A transfer is paid twice if it is signed into two bundles and both are sent. So the bundler signs each once, sends

@@ -14,8 +14,9 @@ public final class DeclinedException extends EpochalException {
     }
 
     /**
-     * Returns a problem's code from {@code docs/api.md}, such as {@code WRONG_KEY}. If no endpoint can be used as it is
-     * configured, it is {@code UNAUTHENTICATED}, {@code CERTIFICATE_REJECTED} or {@code WRONG_SCHEME}.
+     * Returns a problem's code from {@code docs/reference/api.md}, such as {@code WRONG_KEY}. If no endpoint can
+     * be used as it is configured, it is {@code UNAUTHENTICATED}, {@code CERTIFICATE_REJECTED} or
+     * {@code WRONG_SCHEME}.
      */
     public String code() {
         return code;

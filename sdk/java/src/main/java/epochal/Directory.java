@@ -16,22 +16,24 @@ import java.util.stream.IntStream;
  * @param members by number; later members have listed nothing
  * @param removed the members that other banks cannot pay, because they were removed or evicted
  */
-public record Directory(Optional<Overseer> overseer, List<DirectoryPage.Listing> members, List<Integer> removed) {
-    /** Creates one in which no member stands removed. */
+public record Directory(
+        Optional<Overseer> overseer, List<DirectoryPage.Listing> members, List<Integer> removed, Scheme scheme) {
+    /** Creates one in which no member stands removed, and the scheme sets nothing. */
     public Directory(Optional<Overseer> overseer, List<DirectoryPage.Listing> members) {
-        this(overseer, members, List.of());
+        this(overseer, members, List.of(), Scheme.EMPTY);
     }
 
     /**
-     * Returns the member that has a BIC, or throws {@link NoSuchElementException}. One of 8 characters is the same with
-     * {@code XXX} added.
+     * Returns the member that has or sponsors a BIC, or throws {@link NoSuchElementException}. One of 8 characters is
+     * the same with {@code XXX} added.
      */
     public int memberWith(String bic) {
-        require(bic.matches("\\p{Alnum}{8}(\\p{Alnum}{3})?"), bic + " is not a BIC, like BANKDEFF");
-        var whole = Optional.of((bic + "XXX").substring(0, 11).toUpperCase(Locale.ROOT));
+        var whole = Optional.of(whole(bic));
         return IntStream.range(0, members.size())
                 .filter(member -> members.get(member).bic().equals(whole))
+                .boxed()
                 .findFirst()
+                .or(() -> participant(bic).map(Scheme.Participant::sponsor))
                 .orElseThrow(() -> new NoSuchElementException("no member has the BIC " + bic));
     }
 
@@ -41,10 +43,23 @@ public record Directory(Optional<Overseer> overseer, List<DirectoryPage.Listing>
         if (removed.contains(member)) {
             throw new NoSuchElementException(bic + " has been removed from the network, and cannot be paid");
         }
-        return members.get(member).accounts().stream()
+        var sponsored = participant(bic).map(Scheme.Participant::accounts);
+        return sponsored.orElseGet(() -> members.get(member).accounts()).stream()
                 .filter(listed -> listed.currency().equals(currency))
                 .findFirst()
                 .orElseThrow(() -> new NoSuchElementException(bic + " has listed no settlement account in " + currency))
                 .account();
+    }
+
+    private Optional<Scheme.Participant> participant(String bic) {
+        String whole = whole(bic);
+        return scheme.participants().stream()
+                .filter(participant -> participant.bic().equals(whole))
+                .findFirst();
+    }
+
+    private static String whole(String bic) {
+        require(bic.matches("\\p{Alnum}{8}(\\p{Alnum}{3})?"), bic + " is not a BIC, like BANKDEFF");
+        return (bic + "XXX").substring(0, 11).toUpperCase(Locale.ROOT);
     }
 }

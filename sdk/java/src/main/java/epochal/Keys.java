@@ -11,8 +11,8 @@ import java.nio.file.Path;
 import java.util.Optional;
 
 /**
- * Opens a key wherever the command keeps one, as {@code docs/keys.md} describes. If a passphrase or a PIN is needed and
- * is null, it is the first line of the file that {@code EPOCHAL_PASSPHRASE_FILE} names.
+ * Opens a key wherever the command keeps one, as {@code docs/operate/keys.md} describes. If a passphrase or a PIN
+ * is needed and is null, it is the first line of the file that {@code EPOCHAL_PASSPHRASE_FILE} names.
  */
 public final class Keys {
     private static final String MODULE_SCHEME = "pkcs11:";

@@ -14,7 +14,8 @@ import java.util.Optional;
 import java.util.WeakHashMap;
 
 /**
- * Seals the details of one sender's payments to the two banks and the overseer. {@code docs/formats.md} has the scheme.
+ * Seals the details of one sender's payments to the two banks and the overseer. {@code docs/reference/formats.md}
+ * has the scheme.
  *
  * <p>It may be kept. If its directory has gone out of date, the ledger refuses a request as {@code WRONG_RECIPIENTS},
  * though the old keys can still read it in the log.

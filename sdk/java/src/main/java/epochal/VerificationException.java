@@ -5,7 +5,7 @@ package epochal;
  * reason {@linkplain #isFatal is fatal}, or if a statement is incomplete.
  */
 public final class VerificationException extends EpochalException {
-    /** The verdicts of {@code docs/vectors.md}, and one of the trust file. */
+    /** The verdicts of {@code docs/reference/vectors.md}, and one of the trust file. */
     public enum Reason {
         /** A signature, a proof or a committee does not hold, or it does not answer the question. */
         INVALID,

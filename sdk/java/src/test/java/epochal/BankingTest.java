@@ -43,7 +43,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** What {@code docs/banking.md} does with the command, in Java, and the vectors that all SDKs share for it. */
+/** What {@code docs/pay/banking.md} does with the command, in Java, and the vectors that all SDKs share for it. */
 @Timeout(300)
 class BankingTest {
     private static Localnet net;

@@ -68,6 +68,8 @@ class DisasterTest {
                                 .epoch());
                 assertInstanceOf(
                         Entry.DisasterRecovery.class, informed.log(1).get(1).content());
+                // A node serves history before it serves balances, and the next client is not patient.
+                informed.balance(1);
             }
             Exception refusal = assertThrows(Exception.class, () -> {
                 try (Client uninformed = connect(genesis, Duration.ofSeconds(5))) {

@@ -12,6 +12,7 @@ import epochal.v1.Epochal.SequenceResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,7 +91,10 @@ class RestartTest {
                     }
                     return response;
                 });
-                Client unlucky = net.through(overtaken.url).connect()) {
+                // It races until this has passed.
+                Client unlucky = net.through(overtaken.url)
+                        .timeout(Duration.ofSeconds(30))
+                        .connect()) {
             unlucky.hasSeen(other.seen());
             Outbox outbox = unlucky.outbox(folder, net.key, PAYER);
             var error = assertThrows(OutcomeUnknownException.class, () -> outbox.transfer("overtaken", 0, 6, 1));

@@ -98,7 +98,7 @@ class TlsTest {
         }
     }
 
-    /** Returns the token that a credential signs for that endpoint, as {@code docs/api.md} says. */
+    /** Returns the token that a credential signs for that endpoint, as {@code docs/reference/api.md} says. */
     private static String tokenFor(String audience, String credential) {
         var key = SecretKey.fromSeed(Bytes.fromHex(credential.strip().replace("epochal-credential-", ""))
                 .toArray());

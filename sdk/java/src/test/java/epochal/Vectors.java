@@ -6,6 +6,7 @@ import epochal.codec.Borsh;
 import epochal.codec.Bytes;
 import epochal.codec.Variant;
 import epochal.ledger.Entry;
+import epochal.ledger.Motion;
 import epochal.ledger.Operation;
 import epochal.ledger.Outcome;
 import epochal.ledger.Request;
@@ -16,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -26,7 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
-/** The test vectors that all the SDKs share, which {@code docs/vectors.md} describes. */
+/** The test vectors that all the SDKs share, which {@code docs/reference/vectors.md} describes. */
 final class Vectors {
     static final ObjectMapper JSON = new ObjectMapper();
     static final JsonNode ALL = load();
@@ -73,6 +75,9 @@ final class Vectors {
             return Map.of(plain(sender.role()), sender.number());
         } else if (value instanceof Entry.Expired expired) {
             return Map.of("expired", plain(expired.hold()));
+        } else if (value instanceof Motion.SetCutoff change) {
+            String from = LocalDate.ofEpochDay(change.from()).toString();
+            return Map.of("set_cutoff", Map.of("from", from, "cutoff", plain(change.cutoff())));
         } else if (value instanceof Request request) {
             var fields = new HashMap<>(Map.of(
                     "key",

@@ -113,7 +113,7 @@ class VectorsTest {
 
     @Test
     void theRefusalsAreThoseThatTheFormatsList() throws IOException {
-        String list = Files.readString(Path.of("../../docs/formats.md"))
+        String list = Files.readString(Path.of("../../docs/reference/formats.md"))
                 .split("The refusals, from 0:")[1]
                 .split("\\.")[0];
         assertEquals(

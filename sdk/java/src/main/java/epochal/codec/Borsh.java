@@ -29,7 +29,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Borsh, derived from the declarations of records, so that each format of {@code docs/formats.md} is declared once.
+ * Borsh, derived from the declarations of records, so that each format of {@code docs/reference/formats.md} is
+ * declared once.
  *
  * <p>A record is its components in order, and a sealed interface a choice among its {@link Variant}s. {@code byte},
  * {@code int} and {@code long} are unsigned. A {@link BigInteger} is an amount and an {@link Instant} a time, both

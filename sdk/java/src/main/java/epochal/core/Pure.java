@@ -16,7 +16,8 @@ public enum Pure {
     OPEN_DETAILS,
     PROOFS,
     VERIFY_ENTRIES,
-    CHECK_ENDPOINT;
+    CHECK_ENDPOINT,
+    DAY_OF;
 
     /** Begins its message. */
     public Message with() {

@@ -129,6 +129,34 @@ public sealed interface Motion {
     @Variant(21)
     record SetTerm(int seconds) implements Motion {}
 
+    /** Sets when business days end, from a date in days since 1970 until that of any later change. */
+    @Variant(22)
+    record SetCutoff(int from, Cutoff cutoff) implements Motion {}
+
+    /** Sets the longest that a hold between two banks lasts. */
+    @Variant(23)
+    record SetTimeLimit(Optional<Integer> seconds) implements Motion {}
+
+    /** Sets the most that one payment between two banks may be for, in minor units. */
+    @Variant(24)
+    record SetLargestAmount(@Fixed(4) String currency, Optional<BigInteger> amount, boolean holdsOnly)
+            implements Motion {}
+
+    /** Lets a member list accounts under the BIC of an indirect participant. */
+    @Variant(25)
+    record AddParticipant(int sponsor, String bic, String name) implements Motion {}
+
+    /** Takes an indirect participant out of the directory. */
+    @Variant(26)
+    record DropParticipant(String bic) implements Motion {}
+
+    /** Admits a member that runs no node. */
+    @Variant(27)
+    record AdmitWithoutNode(
+            String name,
+            @Fixed(32) Bytes operatorKey,
+            @Fixed(64) Bytes operatorProof) implements Motion {}
+
     /** A member's two offline keys, in the order of their numbers. */
     enum KeyRole {
         /** The key that signs its administrative requests. */

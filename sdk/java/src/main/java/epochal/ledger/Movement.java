@@ -27,7 +27,7 @@ public record Movement(
         Optional<Long> hold,
         Optional<PaymentId> original,
         int index) {
-    /** Why money moved, as {@code docs/formats.md} tabulates. */
+    /** Why money moved, as {@code docs/reference/formats.md} tabulates. */
     public enum Kind {
         TRANSFER(-1, 1),
         RETURN(-1, 1),

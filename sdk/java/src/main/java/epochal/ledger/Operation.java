@@ -372,6 +372,16 @@ public sealed interface Operation {
     @SentBy(Role.OPERATOR)
     record NameCosigner(@Fixed(32) Bytes nodeKey, @Fixed(32) Bytes cosigner) implements Operation {}
 
+    /** An operator replaces the accounts of an indirect participant that its member sponsors. */
+    @Variant(50)
+    @SentBy(Role.OPERATOR)
+    record SetParticipantAccounts(String bic, List<Long> accounts) implements Operation {}
+
+    /** Signs the sender's bank, or the indirect participant with that BIC, off or on. */
+    @Variant(51)
+    @SentBy({Role.CLIENT, Role.OPERATOR})
+    record SetSignedOff(Optional<String> participant, boolean signedOff) implements Operation {}
+
     /** A payment, with the position at which it was queued. */
     record QueuedPayment(long position, Transfer transfer) {}
 }

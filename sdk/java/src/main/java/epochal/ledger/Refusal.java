@@ -1,6 +1,6 @@
 package epochal.ledger;
 
-/** Why the ledger said no, as {@code docs/ledger.md} explains. It is certified, and final. */
+/** Why the ledger said no, as {@code docs/reference/ledger.md} explains. It is certified, and final. */
 public enum Refusal {
     // The order gives them their numbers.
     INSUFFICIENT_FUNDS,
@@ -65,5 +65,11 @@ public enum Refusal {
     HOLD_TOO_LONG,
     BEHIND,
     KEYS_MOVED,
-    TOO_MANY_KEY_BOOKS
+    TOO_MANY_KEY_BOOKS,
+    ABOVE_LARGEST_AMOUNT,
+    PAYEE_SIGNED_OFF,
+    INVALID_CUTOFF,
+    UNKNOWN_PARTICIPANT,
+    ACCOUNT_LISTED,
+    NO_NODE
 }

@@ -16,7 +16,7 @@ import java.util.Optional;
 
 /**
  * Knows which committee to believe. It starts from a pinned checkpoint, whose digest came from outside, and only
- * moves forward, by the rules of {@code docs/formats.md}. It is safe for use by several threads.
+ * moves forward, by the rules of {@code docs/reference/verifying.md}. It is safe for use by several threads.
  */
 public final class LightClient {
     private static final String MAGIC = "epochal trust 1\n";

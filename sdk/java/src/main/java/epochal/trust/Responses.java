@@ -9,7 +9,7 @@ import java.util.function.Function;
 public final class Responses {
     private Responses() {}
 
-    /** One entry, with its proofs: a {@code Receipt} in {@code docs/formats.md}. */
+    /** One entry, with its proofs: a {@code Receipt} in {@code docs/reference/formats.md}. */
     public record ProvedEntry(Entry entry, RangeProof proof, CommitProof commitProof) {
         /** Verifies it with a function that verifies commit proofs, and returns the entry. */
         public Entry verify(Function<CommitProof, LedgerHead> trust) {

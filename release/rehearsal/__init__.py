@@ -1,0 +1,1 @@
+"""The upgrade of whole banks, which `release/upgrade --banks` rehearses."""
