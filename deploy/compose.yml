@@ -3,7 +3,7 @@
 name: epochal
 
 x-part: &part
-  image: ${EPOCHAL_IMAGE:-epochal:0.4.0}
+  image: ${EPOCHAL_IMAGE:-epochal:0.5.0}
   environment: {EPOCHAL_BANK: /etc/epochal/bank.toml}
   # Each part listens where bank.toml says, and sees its callers' own addresses.
   network_mode: host

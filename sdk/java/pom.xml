@@ -4,7 +4,7 @@
 
   <groupId>epochal</groupId>
   <artifactId>epochal</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <name>Epochal for Java</name>
   <description>Sends payments to an Epochal network, and verifies every answer.</description>
 

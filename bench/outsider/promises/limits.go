@@ -128,7 +128,7 @@ func (l *ledger) serves(member, client uint32) string {
 
 func (l *ledger) allow(member uint32, q proof.Body) string {
 	put(l, &l.caps, grant{q.Account, q.Client}, q.Caps)
-	mayCap := q.Sender.Kind == proof.Operator && l.version >= 4
+	mayCap := q.Sender.Kind == proof.Operator && l.version >= 5
 	return cmp.Or(l.serves(member, q.Client), unless(mayCap || l.owns(q.Client, q.Account) != "", "unknown_client"))
 }
 

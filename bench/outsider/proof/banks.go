@@ -24,9 +24,9 @@ const (
 	OpUnqueue // Number is the position
 	OpSettleNet
 	OpFence
-	OpCosignedAnswer // this and the rest are of version 4
+	OpCosignedAnswer // this and the next are of version 4
 	OpNameCosigner   // Key is the node's
-	OpSetParticipantAccounts
+	OpSetParticipantAccounts // this and the next are of version 5
 	OpSetSignedOff
 )
 

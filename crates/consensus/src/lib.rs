@@ -9,7 +9,8 @@
 //!
 //! 1. **Vote** for a block only if it is in your view and you have not timed out there; it and its
 //!    ancestors are valid and on your disk; and its justify certifies one of those ancestors. If you have voted in this view,
-//!    your last vote was not for a `last` block, and the block descends from that one or has a justify that ranks no lower.
+//!    your last vote was not for a `last` block, and the block descends from that one. From protocol version 5, a justify that
+//!    ranks no lower than that vote does as well.
 //! 2. **A view's first block** has its justify's block as parent. That justify is the QC on the `last`
 //!    block of the view before, or ranks no lower than any timeout in a timeout certificate (TC) of the
 //!    view before. Vote only for such a block and its descendants.

@@ -22,13 +22,13 @@ pub struct GenesisDirectory {
     pub overseer: Option<Overseer>,
     /// What founders list, each at most once.
     pub members: Vec<GenesisListing>,
-    /// When business days end, in place of the rules' `cutoff_seconds`. It takes protocol version 4.
+    /// When business days end, in place of the rules' `cutoff_seconds`. It takes protocol version 5.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cutoff: Option<Cutoff>,
-    /// The scheme's [time limit](epochal_protocol::Scheme::time_limit). It takes protocol version 4.
+    /// The scheme's [time limit](epochal_protocol::Scheme::time_limit). It takes protocol version 5.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time_limit: Option<u32>,
-    /// The scheme's largest amounts, each in a listed currency. They take protocol version 4.
+    /// The scheme's largest amounts, each in a listed currency. They take protocol version 5.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub largest_amounts: Vec<LargestAmount>,
 }

@@ -30,12 +30,15 @@ pub fn directory_digest(
     match (overseer, digests, removed, scheme) {
         (None, [], [], None) => Hash::ZERO,
         (_, _, [], None) => Domain::DIRECTORY.digest(&(overseer, digests)),
+        (_, _, _, None) => Domain::DIRECTORY.digest(&(overseer, digests, removed)),
         listed => Domain::DIRECTORY.digest(&listed),
     }
 }
 
-/// What protocol version 4 adds to a [`DirectoryPage`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// What protocol versions 4 and 5 add to a [`DirectoryPage`].
+///
+/// Empty parts at its end take no bytes. So a page is the same as under an earlier version until it has something new to say.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DirectoryAnnex {
     /// All of [`MemberDirectory::removed`].
     pub removed: Vec<MemberId>,
@@ -45,14 +48,33 @@ pub struct DirectoryAnnex {
     pub scheme: Scheme,
 }
 
-/// An empty annex takes no bytes, so that such a page is the same as before protocol version 4.
-fn write_unless_empty(annex: &DirectoryAnnex, writer: &mut impl Write) -> io::Result<()> {
-    if *annex == DirectoryAnnex::default() { Ok(()) } else { annex.serialize(writer) }
+impl BorshSerialize for DirectoryAnnex {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self { removed, scheme_digest: None, scheme } if scheme.is_empty() => match removed[..] {
+                [] => Ok(()),
+                _ => BorshSerialize::serialize(removed, writer),
+            },
+            Self { removed, scheme_digest, scheme } => {
+                BorshSerialize::serialize(&(removed, scheme_digest, scheme), writer)
+            }
+        }
+    }
 }
 
-fn read_unless_ended(reader: &mut impl Read) -> io::Result<DirectoryAnnex> {
-    let mut rest = Vec::new();
-    if reader.read_to_end(&mut rest)? == 0 { Ok(DirectoryAnnex::default()) } else { borsh::from_slice(&rest) }
+impl BorshDeserialize for DirectoryAnnex {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes)?;
+        let (mut rest, mut annex) = (&bytes[..], Self::default());
+        if !rest.is_empty() {
+            annex.removed = BorshDeserialize::deserialize(&mut rest)?;
+        }
+        if !rest.is_empty() {
+            (annex.scheme_digest, annex.scheme) = borsh::from_slice(rest)?;
+        }
+        Ok(annex)
+    }
 }
 
 /// Some consecutive members' listings, and the proof that they are final.
@@ -71,7 +93,6 @@ pub struct DirectoryPage {
     /// The proof that the ledger head with that leaf's root is final.
     pub commit_proof: CommitProof,
     /// It ends the bytes, so a page cannot be followed by anything.
-    #[borsh(serialize_with = "write_unless_empty", deserialize_with = "read_unless_ended")]
     pub annex: DirectoryAnnex,
 }
 

@@ -125,7 +125,7 @@ pub use verified::*;
 pub use voting_key::*;
 
 /// The newest protocol version that this code can run.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 /// The source of every secret key and every weight in batch verification. The node seeds it from the
 /// operating system, and the simulator from its seed.

@@ -329,7 +329,7 @@ pub enum Operation {
         proof: RangeProof,
     },
     /// Lets another client of the same member pay from an account, changes its caps, or ends that. The account's owner
-    /// may send it, and so may the member's operator. From protocol version 4, the operator may name the owner itself, to
+    /// may send it, and so may the member's operator. From protocol version 5, the operator may name the owner itself, to
     /// cap what that pays.
     SetAllowance {
         /// The shared account.
@@ -409,6 +409,8 @@ pub enum Operation {
         /// The cosigner's own key.
         cosigner: PublicKey,
     },
+
+    // From an operator, since protocol version 5.
     /// Replaces the accounts of an indirect participant that the member sponsors.
     SetParticipantAccounts {
         /// The participant's BIC.
@@ -417,7 +419,7 @@ pub enum Operation {
         accounts: Vec<AccountId>,
     },
 
-    // From an operator, or a client that owns one of the bank's listed accounts, since protocol version 4.
+    // From an operator, or a client that owns one of the bank's listed accounts, since protocol version 5.
     /// Signs a bank off, so that other banks can place no hold for it, or signs it on again.
     SetSignedOff {
         /// The BIC of an indirect participant that the member sponsors, or else it is the member itself with all of those.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{AccountId, Currency, CutoffChange, Domain, Hash, MemberId, Position, SettlementAccount};
 
 /// The first protocol version that has a [`Scheme`].
-pub const SCHEME_FROM_VERSION: u32 = 4;
+pub const SCHEME_FROM_VERSION: u32 = 5;
 
 /// What the governors have set for payments between banks, and which banks take them. The default sets nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

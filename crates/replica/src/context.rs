@@ -17,6 +17,9 @@ pub(crate) const REPEAT_PER_COPY: Duration = Duration::from_millis(8);
 /// How often a message of the handover is repeated while it has had no effect.
 pub(crate) const RESEND_PERIOD: Duration = Duration::from_millis(500);
 
+/// The first protocol version in which seats complain before they object.
+const COMPLAINTS_FROM_VERSION: u32 = 5;
+
 /// Who this node is, what time it is, and which committee sits.
 pub(crate) struct Context {
     pub now: Time,
@@ -47,6 +50,11 @@ impl Context {
         let stays = self.checkpoint.checkpoint.next_version >= STAYS_FROM_VERSION;
         let seconds = if stays { seconds.unwrap_or(DEFAULT_TERM_SECONDS) } else { 0 };
         self.full_term = Duration::from_secs(seconds.into());
+    }
+
+    /// Whether leaders stay, and every seat knows of [complaints](crate::Condition) and of the patience that goes with them.
+    pub fn has_complaints(&self) -> bool {
+        !self.full_term.is_zero() && self.checkpoint.checkpoint.next_version >= COMPLAINTS_FROM_VERSION
     }
 
     /// The least silence for which a leader is given up: two round trips, with a floor for the delays of a busy machine.

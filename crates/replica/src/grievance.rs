@@ -25,6 +25,8 @@ pub enum Grievance {
     Joined,
     /// It has heard another's objection, which may have been kept from the leader.
     Hearsay,
+    /// It has missed the blocks since its last vote, and can vote again only in another view. That ends with protocol version 5.
+    MissedBlocks,
     /// It hears from other validators, and has long had no answer or no new QC from the leader.
     Silence,
 }
@@ -60,6 +62,7 @@ impl std::fmt::Display for Grievance {
             Self::TermOver => "the term was over",
             Self::Joined => "a third of the stake had objected",
             Self::Hearsay => "it had heard another object",
+            Self::MissedBlocks => "it had missed blocks, and needed a new view to vote",
             Self::Silence => "the leader had fallen silent",
         })
     }

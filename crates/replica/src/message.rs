@@ -17,7 +17,7 @@ use crate::streams::TrafficClass;
 use crate::{Condition, Grievance, Shard, SiteName, StateSyncMessage};
 
 /// A message from one node to another. The order of the variants is part of the wire format. The tags 27 to 31
-/// were those of lanes in wire version 8.
+/// are no longer in use.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]

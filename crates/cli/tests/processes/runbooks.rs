@@ -302,10 +302,10 @@ impl Banks {
         self.governors("governor set-spare-stake", &[("STAKE", "77")]);
         let status: serde_json::Value = serde_json::from_str(&self.step("status --json", &[])).unwrap();
         assert_eq!(status["spare_stake"], 77);
-        assert!(self.step("--version", &[]).ends_with("protocol 4)"));
-        assert_eq!(status["version"], 4);
-        self.governors("governor allow-version", &[("VERSION", "5")]);
-        self.awaits(A, "the governors allow 5");
+        assert!(self.step("--version", &[]).ends_with("protocol 5)"));
+        assert_eq!(status["version"], 5);
+        self.governors("governor allow-version", &[("VERSION", "6")]);
+        self.awaits(A, "the governors allow 6");
     }
 
     fn govern_the_history(&self) {

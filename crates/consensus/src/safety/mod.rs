@@ -8,9 +8,9 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use epochal_protocol::{
-    BareTimeout, BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Endorsement,
-    Epoch, Hash, Header, Height, MemberId, Proposal, PublicKey, Qc, Rank, Seat, SeatIndex, StandIn, Tc,
-    Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
+    BareTimeout, BlockRef, BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee,
+    Endorsement, Epoch, Hash, Header, Height, MemberId, Proposal, PublicKey, Qc, Rank, Seat, SeatIndex,
+    StandIn, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
 };
 
 use self::clearance::{Clearance, Settled};
@@ -19,6 +19,11 @@ use crate::cosigning::client::{Client, Draft};
 use crate::cosigning::{Fence, Pairing, Session};
 use crate::signing_record::LastSigned;
 use crate::{BlockNode, BlockTree, Keyring, Pledge, Signed, SigningRecord, ViewCertificate};
+
+/// The first protocol version in which a vote [may leave the branch](Safety::may_leave_branch) of the last.
+const LEAVES_BRANCH_FROM_VERSION: u32 = 5;
+/// The first in which a newcomer opens its term ahead. An earlier release would take its record for a signed checkpoint.
+const NEWCOMER_AHEAD_FROM_VERSION: u32 = 5;
 
 /// Why the safety rules refused to sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,6 +81,8 @@ pub struct Safety {
     last_signed: LastSigned,
     /// QCs up to this rank must not be confirmed, because one was, or may have been before a restart.
     confirmed: Rank,
+    /// The block of the last vote, once that has been seen to commit.
+    committed_vote: Option<BlockRef>,
     /// The key whose signatures `last_signed` covers, once it has signed in this epoch.
     signer: Option<VotingKey>,
     /// Whether an earlier session had recorded the close of this epoch, and so may have opened the next one's first term.
@@ -207,6 +214,7 @@ impl Safety {
             floor: None,
             last_signed,
             confirmed: Rank::default(),
+            committed_vote: None,
             signer: None,
             has_inherited_close: false,
             has_signed_checkpoint: false,
@@ -252,6 +260,22 @@ impl Safety {
         }
     }
 
+    /// This `block` is committed, and is about to become the root. If the last vote was for an ancestor, then all later roots
+    /// descend from that, which the tree will soon be too short to show.
+    pub fn observe_commit(&mut self, block_tree: &BlockTree, block: BlockRef) {
+        if let Some(voted) = self.last_vote().map(|vote_data| vote_data.block)
+            && (voted == block || block_tree.descends(block, voted))
+        {
+            self.committed_vote = Some(voted);
+        }
+    }
+
+    /// Whether a vote may leave the branch of the last one, on a justify that ranks no lower. If not, a validator that has missed
+    /// the blocks since its last vote can vote again only in another view.
+    pub fn may_leave_branch(&self) -> bool {
+        self.checkpoint().checkpoint.next_version >= LEAVES_BRANCH_FROM_VERSION
+    }
+
     /// Votes for a block, if rules 1 and 2 allow it. By rule 3, the vote also commits the justified block if
     /// that is of the same view.
     pub fn vote(&mut self, block_tree: &BlockTree, node: &BlockNode) -> Result<(), SafetyError> {
@@ -261,8 +285,12 @@ impl Safety {
         unless(header.justify.rank() <= self.high_qc.rank(), SafetyError::StrayJustify)?;
         unless(block_tree.descends(node.at, justified), SafetyError::StrayJustify)?;
         if let Some(before) = self.last_vote() {
-            let follows =
-                header.justify.rank() >= before.rank() || block_tree.descends(node.at, before.block);
+            let root = block_tree.root();
+            let is_under_root =
+                self.committed_vote == Some(before.block) && before.block.height <= root.height;
+            let follows = (self.may_leave_branch() && header.justify.rank() >= before.rank())
+                || block_tree.descends(node.at, before.block)
+                || (is_under_root && block_tree.descends(node.at, root));
             unless(!before.last && follows, SafetyError::ForsakesLastVote)?;
         }
         unless(self.starts_properly(block_tree, node), SafetyError::ImproperStart)?;
@@ -382,6 +410,7 @@ impl Safety {
     pub fn open_first_term(&mut self, checkpoint: &Checkpoint) -> Result<(), SafetyError> {
         unless(checkpoint.epoch() == self.committee.epoch(), SafetyError::OtherView)?;
         unless(self.session() == Session::Open, SafetyError::NoSession)?;
+        unless(checkpoint.next_version >= NEWCOMER_AHEAD_FROM_VERSION, SafetyError::NoKey)?;
         // The save names the next epoch's key as the signer, so the record must be of no use to a key of this one.
         let is_ours =
             |seat: &Seat| seat.node_key == self.node_key || self.keyring.secret(&seat.voting_key).is_some();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochal_consensus::cosigning::Request;
 use epochal_consensus::{BlockTree, SafetyError, Signed};
-use epochal_protocol::{CertifiedCheckpoint, Header, Stake};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Header, Stake};
 
 use crate::stage::{Stage, checkpoint, node_key, secret};
 
@@ -78,7 +78,9 @@ fn newcomer() -> (Stage, CertifiedCheckpoint) {
     unseating.checkpoint.next[0].node_key = node_key(9).public();
     enter(&mut stage, &unseating);
     let mut close = checkpoint(2, stage.answer(1, |_| ()));
-    (close.checkpoint.next_version, close.checkpoint.next[0].stake) = (4, Stake(1 << 40));
+    (close.checkpoint.next_version, close.checkpoint.next[0].stake) = (5, Stake(1 << 40));
+    let under_version_4 = Checkpoint { next_version: 4, ..close.checkpoint.clone() };
+    assert_eq!(stage.safety.open_first_term(&under_version_4), Err(SafetyError::NoKey));
     stage.safety.open_first_term(&close.checkpoint).unwrap();
     assert!(stage.settle().is_empty());
     (stage, close)
@@ -133,7 +135,7 @@ fn a_newcomer_that_restarts_after_opening_its_term_gives_up_the_first_view_and_s
 fn a_node_that_holds_a_seats_key_opens_no_term_without_signing() {
     let mut stage = Stage::new();
     let mut close = checkpoint(1, stage.answer(1, |_| ()));
-    (close.checkpoint.next_version, close.checkpoint.next[0].stake) = (4, Stake(1 << 40));
+    (close.checkpoint.next_version, close.checkpoint.next[0].stake) = (5, Stake(1 << 40));
     stage.safety.set_node_key(node_key(9).public());
     assert_eq!(stage.safety.open_first_term(&close.checkpoint), Err(SafetyError::AlreadySigned));
     stage.safety.set_node_key(node_key(0).public());

@@ -38,16 +38,18 @@ fn no_vote_off_the_branch_of_the_last_even_across_a_restart() {
 
 #[test]
 fn a_vote_leaves_the_branch_of_the_last_only_on_a_justify_that_is_as_high() {
-    let mut stage = Stage::new();
-    let first = stage.first_block(1);
-    let low = stage.seen_qc(first);
-    let [block, rival] = [(); 2].map(|()| stage.block(1, first, &low));
-    stage.vote(block).unwrap();
-    let on_low = stage.block(1, rival, &low);
-    assert_eq!(stage.vote(on_low), Err(SafetyError::ForsakesLastVote));
-    let as_high = stage.seen_qc(rival);
-    let on_high = stage.block(1, rival, &as_high);
-    assert!(stage.vote(on_high).is_ok());
+    for (version, refusal) in [(4, Some(SafetyError::ForsakesLastVote)), (5, None)] {
+        let mut stage = Stage::under_version(version);
+        let first = stage.first_block(1);
+        let low = stage.seen_qc(first);
+        let [block, rival] = [(); 2].map(|()| stage.block(1, first, &low));
+        stage.vote(block).unwrap();
+        let on_low = stage.block(1, rival, &low);
+        assert_eq!(stage.vote(on_low), Err(SafetyError::ForsakesLastVote));
+        let as_high = stage.seen_qc(rival);
+        let on_high = stage.block(1, rival, &as_high);
+        assert_eq!(stage.vote(on_high).err(), refusal);
+    }
 }
 
 #[test]

@@ -72,7 +72,12 @@ pub fn persist(disk: &mut (Keyring, SigningRecord), pledge: Pledge) -> Result<Ve
 
 impl Stage {
     pub fn new() -> Self {
-        let genesis = checkpoint(0, secret(0).public());
+        Self::under_version(1)
+    }
+
+    pub fn under_version(version: u32) -> Self {
+        let mut genesis = checkpoint(0, secret(0).public());
+        genesis.checkpoint.next_version = version;
         let disk = Keyring::founding(genesis.checkpoint.clone(), secret(0));
         let mut stage = Self {
             cosigner: InMemory::enrolling(&disk),

@@ -2,7 +2,7 @@
 //!
 //! A run has one owner's events within one *stretch* of places, and a stretch lies within one entry. So a batch's payments share
 //! rows, and a feed that is followed later adds its own without touching any other. Runs of one stretch may therefore interleave, and
-//! a reader has a stretch's events only once it has read all its rows. Format 2 had a row for each event, which is a run of one.
+//! a reader has a stretch's events only once it has read all its rows. Format 3 had a row for each event, which is a run of one.
 
 use epochal_protocol::MovementKind;
 use epochal_protocol::codec::Malformed;

@@ -13,8 +13,9 @@ use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
 use crate::store::postgres::{self, Postgres, TIMEOUT};
 use crate::timer::within;
 
-/// The parts of a store of an earlier format each migrate their own rows as they start.
-pub const FORMAT: u32 = 3;
+/// The parts of a store of an earlier format each migrate their own rows as they start. The rows of format 3 are all sound in
+/// format 4, which adds runs of events and the tree of references.
+pub const FORMAT: u32 = 4;
 
 #[derive(Clone)]
 pub enum Store {

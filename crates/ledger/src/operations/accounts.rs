@@ -71,7 +71,7 @@ pub fn guard(
     Ok(Outcome::Done)
 }
 
-/// Sets an allowance for the operator. From protocol version 4, one for the account's owner caps what that pays from it.
+/// Sets an allowance for the operator. From protocol version 5, one for the account's owner caps what that pays from it.
 pub fn allow_as_operator(
     context: &mut ExecutionContext,
     member: MemberId,

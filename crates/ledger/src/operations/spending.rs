@@ -149,7 +149,7 @@ pub fn refund(context: &mut ExecutionContext, charge: Charge, transfer: &Transfe
     for client in [charge.client].into_iter().chain(owner) {
         let note = notes::get::<Allowance>(context, member, Key::Allowance(transfer.from, client))?;
         if let Some(mut note) = note.filter(|note| Charge::day_of(note.value.day) == charge.day) {
-            // The count may have begun afresh if the cut-off was put off on the day of the move to protocol version 4.
+            // The count may have begun afresh if the cut-off was put off on the day of the move to protocol version 5.
             note.value.spent = note.value.spent.saturating_sub(transfer.amount);
             note.save(context)?;
         }

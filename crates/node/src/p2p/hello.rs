@@ -15,7 +15,7 @@ use super::wire::{WIRE_VERSION, WIRE_VERSIONS};
 const HELLO_BYTES: usize = 101;
 const SOFTWARE_BYTES: usize = 48;
 
-/// The release of this build. `make dist` adds the commit, as in `0.4.0+3f2b8c1e9a47`.
+/// The release of this build. `make dist` adds the commit, as in `0.5.0+3f2b8c1e9a47`.
 pub const SOFTWARE: &str = match option_env!("EPOCHAL_SOFTWARE") {
     Some(software) => software,
     None => env!("CARGO_PKG_VERSION"),

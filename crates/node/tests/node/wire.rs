@@ -12,7 +12,7 @@ use epochal_node::WIRE_VERSIONS;
 use epochal_protocol::log_tree::{Frontier, RangeProof};
 use epochal_protocol::*;
 use epochal_replica::{
-    Audience, Message, PeerStatus, RelayPlan, Shard, StateSyncAnswer, StateSyncMessage, Want,
+    Audience, Grievance, Message, PeerStatus, RelayPlan, Shard, StateSyncAnswer, StateSyncMessage, Want,
 };
 use epochal_storage::{EffectsMark, EffectsRun, SalvageOffer, SalvageWant};
 
@@ -172,7 +172,7 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("fetch-entries", Message::FetchEntries { from, through, under }),
         ("entries", Message::Entries { from, under, proved }),
         ("entries-not-now", Message::EntriesNotNow { from, under }),
-        ("objection", Message::Objection { epoch, view, grievance: epochal_replica::Grievance::Hearsay }),
+        ("objection", Message::Objection { epoch, view, grievance: Grievance::Hearsay }),
         ("condition", Message::Condition { epoch, view, condition: encoded_as((true, false, 105u32)) }),
         ("want-chunk", ask(Want::Chunk(ChunkIndex::FIRST.sibling(1), Held::new(vec![hash(61)])))),
         ("want-effects", ask(Want::Effects(Some(mark)))),
@@ -254,7 +254,7 @@ fn no_kind_of_message_lacks_a_sample() {
 }
 
 #[test]
-fn a_peer_of_wire_8_gets_the_pages_of_a_chunk_as_they_are() {
+fn a_peer_of_wire_9_gets_the_pages_of_a_chunk_as_they_are() {
     let file = Arc::new(MemoryPages::new());
     file.insert(PageIndex(0), &[7; PAGE_BYTES]);
     let state = State::open(file.clone(), file.hashes(), 0, Position(0));
@@ -274,7 +274,11 @@ fn a_peer_of_wire_8_gets_the_pages_of_a_chunk_as_they_are() {
 }
 
 #[test]
-fn a_peer_of_wire_8_that_uses_lanes_is_said_to() {
-    let flaw = (WIRE_VERSIONS[0].decode)(&[28, 0, 0, 0, 0]).unwrap_err().to_string();
-    assert!(flaw.contains("lanes = true"), "{flaw}");
+fn a_peer_of_wire_9_gets_every_objection_with_a_grievance_that_it_knows() {
+    let last_byte = |grievance| {
+        let frame =
+            (WIRE_VERSIONS[0].encode)(&Message::Objection { epoch: Epoch(1), view: View(1), grievance });
+        *frame.unwrap().body().last().unwrap()
+    };
+    assert_eq!([Grievance::TimedOut, Grievance::MissedBlocks, Grievance::Silence].map(last_byte), [5, 9, 5]);
 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use epochal_consensus::Safety;
-use epochal_protocol::{BlockRef, Proposal, PublicKey, STAYS_FROM_VERSION, SeatIndex, Time};
+use epochal_protocol::{BlockRef, Proposal, PublicKey, SeatIndex, Time};
 
 use super::erasure::{Shard, Shards};
 use super::fetch::SERVICE_TIME;
@@ -22,6 +22,8 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::site::MAX_SITES;
 
+/// The first protocol version in which every seat can read a plan.
+const PLANS_FROM_VERSION: u32 = 5;
 /// How long the leader serves every site itself, once it has had to deal a block again.
 const DIRECT: Duration = Duration::from_secs(10);
 
@@ -60,8 +62,8 @@ impl Dealer {
         let Some(shards) = shards.filter(|_| !relays.audiences.is_empty()) else {
             return out.send_all(peers.connected(), Message::Block(block));
         };
-        // A plan is signed with the seat's node key, and the release before cannot read one.
-        let may_plan = !cx.stands_in() && cx.checkpoint.checkpoint.next_version >= STAYS_FROM_VERSION;
+        // A plan is signed with the seat's node key.
+        let may_plan = !cx.stands_in() && cx.checkpoint.checkpoint.next_version >= PLANS_FROM_VERSION;
         let abroad = relays.sites_abroad(cx) * block.payload.bytes().len() * 3 / 2;
         let is_planned = may_plan && abroad > cx.tuning.leader_bytes && cx.now >= self.direct_until;
         let relays = if is_planned { relays.planned(cx, block.header().id()) } else { relays };

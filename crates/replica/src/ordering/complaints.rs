@@ -80,7 +80,7 @@ fn lifetime(cx: &Context) -> Duration {
 impl Complaints {
     /// Whether seats exchange complaints. Under rotation a false alarm costs little, and a vast committee cannot afford them.
     pub fn are_exchanged(cx: &Context) -> bool {
-        !cx.full_term.is_zero() && !cx.is_vast()
+        cx.has_complaints() && !cx.is_vast()
     }
 
     pub fn on_condition(&mut self, cx: &Context, from: &PublicKey, view: View, condition: Condition) {
@@ -193,7 +193,7 @@ impl Complaints {
         peers: &Peers,
         out: &mut Outbox,
     ) {
-        if cx.full_term.is_zero() || cx.committee.seat_of(&cx.me).is_none() {
+        if !cx.has_complaints() || cx.committee.seat_of(&cx.me).is_none() {
             return;
         }
         // A vast committee's seats say only how quick they are, which goes to few.

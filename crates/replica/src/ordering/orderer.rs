@@ -806,6 +806,7 @@ impl Orderer {
                 env.pacemaker.on_stepped_down(env.cx, node.header().view);
             }
         }
+        env.safety.observe_commit(tree, commit.block);
         tree.commit(commit.block, commit.ledger_head);
         voter.on_committed(commit.block.height);
         lull.on_commit(now);

@@ -261,6 +261,9 @@ impl Pacemaker {
         if has_word && view_timer.misses_many(cx) {
             return Some(Grievance::TimedOut);
         }
+        if seen.is_barred && could_vote && !has_timed_out {
+            return Some(Grievance::MissedBlocks);
+        }
         view_timer.poll_outstayed(cx, timing, out).then_some(Grievance::TermOver)
     }
 

@@ -156,7 +156,8 @@ impl Stay {
 
     /// Spares a large committee a message from all to all where one objection does as well.
     fn is_own_turn(&mut self, cx: &Context, grievance: Grievance, out: &mut Outbox) -> bool {
-        let needs_any_other_view = matches!(grievance, Grievance::TimedOut | Grievance::Silence);
+        let needs_any_other_view =
+            matches!(grievance, Grievance::TimedOut | Grievance::MissedBlocks | Grievance::Silence);
         if self.first.is_some() && (cx.is_vast() || needs_any_other_view) {
             return false;
         }
@@ -184,7 +185,7 @@ impl Stay {
         } else {
             self.first_block.is_none_or(|seen| cx.now - seen < patience(cx) * 5 / 4)
         };
-        self.is_calm(cx) || (!cx.full_term.is_zero() && is_early)
+        self.is_calm(cx) || (cx.has_complaints() && is_early)
     }
 
     /// When the leader should step down, if its short term is over by then.

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use epochal_consensus::{BlockTree, Safety};
+use epochal_consensus::{BlockTree, Safety, SafetyError};
 use epochal_protocol::{BlockRef, Commit, Header, Height, Position, Qc, Rank, Tc, Time, Verified, View};
 
 use super::slew::Slew;
@@ -25,6 +25,8 @@ pub(crate) struct Voter {
     /// The highest QC whose block we have considered confirming.
     considered: Rank,
     slew: Slew,
+    /// The latest view in which a block could not be shown to descend from our last vote, as after a replay.
+    barred_in: Option<View>,
 }
 
 /// A block that can still use our vote.
@@ -55,7 +57,18 @@ fn committed_height(qc: &Qc) -> Option<Height> {
 impl Voter {
     pub fn new(safety: &Safety) -> Self {
         let commits = safety.commit_qc().cloned().into_iter().collect();
-        Self { known: VecDeque::new(), commits, considered: Rank::default(), slew: Slew::default() }
+        Self {
+            known: VecDeque::new(),
+            commits,
+            considered: Rank::default(),
+            slew: Slew::default(),
+            barred_in: None,
+        }
+    }
+
+    /// Whether this node can vote again only in another view, although it has not timed out.
+    pub fn is_barred(&self, safety: &Safety) -> bool {
+        !safety.may_leave_branch() && self.barred_in == Some(safety.view())
     }
 
     /// Whether the QC would raise the high QC or the committed height. One that would not needs no verifying.
@@ -188,7 +201,9 @@ impl Voter {
             if !out.poll(not_before) || awaits_execution {
                 break;
             }
-            if let Err(why) = safety.vote(tree, tree.get(at).expect("candidates are in the tree")) {
+            let voted = safety.vote(tree, tree.get(at).expect("candidates are in the tree"));
+            self.barred_in = (voted == Err(SafetyError::ForsakesLastVote)).then_some(safety.view());
+            if let Err(why) = voted {
                 tracing::trace!(block = ?at, %why, "no vote");
             }
         }

@@ -70,6 +70,8 @@ pub(crate) struct Seen {
     pub share: f64,
     /// Whether what it has to say on the log itself is overdue.
     pub has_own_overdue: bool,
+    /// Whether it can vote again only in another view, although it has not timed out.
+    pub is_barred: bool,
     /// Whether a blocking set says that it can go no faster.
     pub is_quorum_saturated: bool,
     /// The time of the view's highest block that has its ancestors. A header alone says nothing, since it need lead nowhere.

@@ -46,7 +46,7 @@ impl<'a> Payments<'a> {
     ) -> Result<Outcome, Refusal> {
         let (owner, bank) = (self.get(id)?.owner, self.state.bank_of(id));
         unless(by != Sender::Client(owner) && Some(by) != bank.map(Sender::Operator), NotOwner)?;
-        if client == owner && matches!(by, Sender::Operator(_)) && self.state.version >= 4 {
+        if client == owner && matches!(by, Sender::Operator(_)) && self.state.version >= 5 {
             self.draft.insert(id, Account { is_capped: caps.is_some(), ..self.get(id)? });
         } else {
             unless(client == owner || self.state.member_of(client) != bank, UnknownClient)?;

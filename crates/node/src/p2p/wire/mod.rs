@@ -18,19 +18,19 @@
 
 #[cfg(any(test, feature = "next-wire"))]
 mod next;
-mod v8;
+mod v9;
 mod version;
 
-use self::v8::V8;
+use self::v9::V9;
 use self::version::CURRENT;
 pub use self::version::WireVersion;
 
-/// The versions that this build speaks, oldest first. Those before 8 knew no turns to stop, and get no link.
+/// The versions that this build speaks, oldest first.
 #[cfg(not(feature = "next-wire"))]
-pub const WIRE_VERSIONS: &[WireVersion] = &[V8, CURRENT];
+pub const WIRE_VERSIONS: &[WireVersion] = &[V9, CURRENT];
 /// The versions that this build speaks, oldest first.
 #[cfg(feature = "next-wire")]
-pub const WIRE_VERSIONS: &[WireVersion] = &[V8, CURRENT, next::NEXT];
+pub const WIRE_VERSIONS: &[WireVersion] = &[V9, CURRENT, next::NEXT];
 
 /// The newest of [`WIRE_VERSIONS`].
 pub const WIRE_VERSION: u16 = WIRE_VERSIONS[WIRE_VERSIONS.len() - 1].number;

@@ -19,4 +19,4 @@ pub struct WireVersion {
 /// [`Message`] as it is declared. The number must rise when a release changes the framing or any message,
 /// or what a message signs.
 pub const CURRENT: WireVersion =
-    WireVersion { number: 9, encode: |message| Some(Frame::of(message)), decode: codec::decode };
+    WireVersion { number: 10, encode: |message| Some(Frame::of(message)), decode: codec::decode };

@@ -26,7 +26,7 @@ impl Orderer {
     /// Objects to the leader if there is reason to, and follows what others have objected.
     pub fn object(&mut self, env: &mut Env, service: Service, own: Option<MemberId>) {
         let (cx, view) = (env.cx, env.safety.view());
-        let EpochState { pending, tree, .. } = &self.epoch;
+        let EpochState { pending, tree, voter, .. } = &self.epoch;
         let certified = env.safety.high_qc().vote_data.block;
         let may_lack = service.has_ledger && certified.height > tree.root().height;
         let seen = Seen {
@@ -37,6 +37,7 @@ impl Orderer {
             share: env.peers.share_of_blocks(cx),
             first_listed: service.first_listed,
             has_own_overdue: service.has_own_overdue,
+            is_barred: voter.is_barred(env.safety),
             is_quorum_saturated: false,
             dated: tree
                 .get(tree.head())

@@ -118,6 +118,7 @@ impl Queue {
                 first_listed: None,
                 share: 0.1,
                 has_own_overdue: false,
+                is_barred: false,
                 is_quorum_saturated: false,
                 dated: None,
                 certified: Height(0),
