@@ -2,6 +2,9 @@
 //!
 //! Each gives a byte that says whether it has failed, and then its answer or its [`Failure`]. The library never calls Java.
 
+// A panic must not abort the JVM. So under a profile whose panics abort, the library is empty: build it with `--profile native`.
+#![cfg(any(panic = "unwind", doc))]
+
 mod handles;
 
 use std::time::Duration;
@@ -14,9 +17,6 @@ use jni::objects::{JByteArray, JClass};
 use jni::{EnvUnowned, jni_mangle};
 
 use crate::handles::Handles;
-
-#[cfg(not(any(panic = "unwind", doc)))]
-compile_error!("a panic would abort the JVM, so build this library with `--profile native`");
 
 /// The taking thread then only calls again.
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);

@@ -3,6 +3,9 @@
 //! Only JSON crosses, so the SDK needs no codec of its own. The message of each error that is thrown is the JSON of a
 //! failure. All work runs under [`caught`], so no panic reaches Node.js.
 
+// A panic must not abort Node.js. So under a profile whose panics abort, the library is empty: build it with `--profile native`.
+#![cfg(any(panic = "unwind", doc))]
+
 #[forbid(unsafe_code)]
 mod calls;
 #[forbid(unsafe_code)]
@@ -27,11 +30,6 @@ use napi_derive::napi;
 
 use crate::json::Hex;
 use crate::link::Link;
-
-#[cfg(not(any(panic = "unwind", doc)))]
-compile_error!(
-    "a panic would abort the program that loads this library, so build it with `--profile native`"
-);
 
 type Fallible<T> = std::result::Result<T, Failure>;
 

@@ -1,5 +1,8 @@
 //! The module `epochal._native`: [`epochal_binding`] as Python sees it. `sdk/python/src/epochal/_native.pyi` has its types.
 
+// A panic must not abort the interpreter. So under a profile whose panics abort, the library is empty: build it with `--profile native`.
+#![cfg(any(panic = "unwind", doc))]
+
 use std::time::Duration;
 
 use epochal_binding::messages::Out;
@@ -8,11 +11,6 @@ use epochal_protocol::codec::encode;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-
-#[cfg(not(any(panic = "unwind", doc)))]
-compile_error!(
-    "a panic would abort the program that loads this library, so build it with `--profile native`"
-);
 
 pyo3::create_exception!(_native, Failed, PyException, "Its one argument is the encoding of a failure.");
 
