@@ -38,7 +38,7 @@ impl Command {
 
 pub fn save_conflict(conflict: &Conflict, folder: &Path) -> Result<PathBuf> {
     let path = folder.join(format!("conflict-{:.8}.evidence", conflict.rival.checkpoint.digest()));
-    let written = std::fs::write(&path, hex::encode(codec::encode(conflict)));
+    let written = epochal_durable::write(&path, hex::encode(codec::encode(conflict)).as_bytes());
     written
         .with_context(|| format!("trust has met a conflict, but cannot write it to {}", path.display()))?;
     Ok(path)

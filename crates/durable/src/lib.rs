@@ -27,6 +27,11 @@ pub fn create(path: &Path, content: &[u8]) -> Result<()> {
     create_with_mode(path, 0o666, content)
 }
 
+/// Writes a file, over any that exists. A power loss before it returns may leave a part, so it is for what can be written again.
+pub fn write(path: &Path, content: &[u8]) -> Result<()> {
+    fill(File::create(path)?, path, content)
+}
+
 /// Writes a file that only its owner may read. It never overwrites one, which might be the only copy of another secret.
 pub fn create_secret(path: &Path, secret: &[u8]) -> Result<()> {
     create_with_mode(path, 0o600, secret)
@@ -52,10 +57,15 @@ fn is_private_to(mode: u32, group: u32, (user, own_group): (u32, u32)) -> bool {
 }
 
 fn create_with_mode(path: &Path, mode: u32, content: &[u8]) -> Result<()> {
-    let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-    let written = file.write_all(content).and_then(|()| file.sync_all()).and_then(|()| sync_folder_of(path));
+    let file = File::options().write(true).create_new(true).mode(mode).open(path)?;
     // What is left of it would stop the next attempt.
-    written.inspect_err(|_| _ = std::fs::remove_file(path))
+    fill(file, path, content).inspect_err(|_| _ = std::fs::remove_file(path))
+}
+
+fn fill(mut file: File, path: &Path, content: &[u8]) -> Result<()> {
+    file.write_all(content)?;
+    file.sync_all()?;
+    sync_folder_of(path)
 }
 
 #[cfg(test)]

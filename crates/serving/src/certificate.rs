@@ -39,6 +39,9 @@ impl Certificate {
     ) -> Result<Self, Flaw> {
         let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<Vec<_>, _>>();
         let chain = chain.map_err(|flaw| Flaw::Chain(flaw.to_string()))?;
+        if chain.is_empty() {
+            return Err(Flaw::Chain("it is empty, or has no certificate in PEM".into()));
+        }
         let (validity, key) = (validity_of(&chain), PrivateKeyDer::from_pem_slice(key).or(Err(Flaw::Key))?);
         let mut config =
             ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
@@ -93,4 +96,18 @@ pub fn validity_of(chain: &[CertificateDer]) -> Option<RangeInclusive<i64>> {
     let each =
         parsed.map(|(_, it)| (it.validity().not_before.timestamp(), it.validity().not_after.timestamp()));
     each.reduce(|a, b| (a.0.max(b.0), a.1.min(b.1))).map(|(first, last)| first..=last)
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::server::WebPkiClientVerifier;
+
+    use super::*;
+
+    #[test]
+    fn a_chain_that_a_power_loss_has_emptied_is_not_blamed_on_its_key() {
+        let clients = WebPkiClientVerifier::no_client_auth();
+        let flaw = Certificate::new(b"", b"", rustls::ALL_VERSIONS, clients).err().unwrap();
+        assert_eq!(flaw.to_string(), "it is empty, or has no certificate in PEM");
+    }
 }

@@ -260,18 +260,18 @@ impl Homes {
         remove(home.path())?;
         home.create(&config, &plan.key(Holder::Node(validator)))?;
         if let Some(own) = plan.certificate(validator) {
-            fs::write(home.path().join(CERTIFICATE), own.cert.pem())?;
+            epochal_durable::create(&home.path().join(CERTIFICATE), own.cert.pem().as_bytes())?;
             let key = own.signing_key.serialize_pem();
             epochal_durable::create_secret(&home.path().join(CERTIFICATE_KEY), key.as_bytes())?;
         }
         if plan.scenario.has_statements() {
             let file = home.path().join(Statements::GENESIS);
-            fs::create_dir_all(file.with_file_name(""))?;
-            fs::write(file, serde_json::to_vec(self.genesis())?)?;
+            epochal_durable::create_private_folder(epochal_durable::folder_of(&file))?;
+            epochal_durable::create(&file, &serde_json::to_vec(self.genesis())?)?;
         }
         if config.history.archive.is_some() {
-            fs::create_dir(home.path().join(ARCHIVE))?;
-            fs::write(home.path().join(ARCHIVE).join(epochal_archive::MARKER), "")?;
+            epochal_durable::create_private_folder(&home.path().join(ARCHIVE))?;
+            epochal_durable::create(&home.path().join(ARCHIVE).join(epochal_archive::MARKER), b"")?;
         }
         let host = if self.holds(validator, Part::Cosigner) {
             Ipv4Addr::LOCALHOST.to_string()

@@ -209,9 +209,9 @@ impl Folder {
         for bank in 1..banks {
             let key = Some(format!("client-{bank}.key"));
             let own = Profile { client: Some(ClientId(bank as u32)), key, ..profile.clone() };
-            fs::write(self.profile_of(bank), toml::to_string(&own)?)?;
+            epochal_durable::write(&self.profile_of(bank), toml::to_string(&own)?.as_bytes())?;
         }
-        Ok(fs::write(self.profile(), toml::to_string(&profile)?)?)
+        Ok(epochal_durable::write(&self.profile(), toml::to_string(&profile)?.as_bytes())?)
     }
 
     /// Gives each of the first members a BIC, a client with its number and an account, and names an overseer.
