@@ -1,14 +1,20 @@
 # make quick   format, lints and the tests of the pure crates. It installs nothing.
 # make test    every check. It needs Rust, a C compiler, Go and Node.js, and installs whatever else it lacks.
+# make fresh   what `make test` leaves out so that it gives the same verdict every time: new seeds, and the outside checker.
+# make repeat TESTS='FILTER'   the Rust tests whose names have the filter, 30 times on two busy cores with slow syncs.
 # make dist    builds a release into dist/, and runs every part of it. It needs Debian, Node.js, and root or sudo.
 #
 # Each step of `make test` is a target too, such as `make doc` or `make spec`.
 
 CORES := $(shell nproc)
-# Each localnet gets four cores.
-LOCALNETS_AT_ONCE := $(shell echo $$(($(CORES) < 4 ? 1 : $(CORES) / 4)))
+# A network of real processes takes two of nextest's threads, so it gets four cores.
+CLOCKED_THREADS := $(shell echo $$(($(CORES) < 4 ? 2 : $(CORES) / 2)))
+FOLDERS_AT_ONCE := $(shell echo $$(($(CORES) < 16 ? 1 : 2)))
 # How many of one folder's tests run at once. They mostly wait.
 export WORKERS := $(shell echo $$(($(CORES) < 16 ? 4 : $(CORES) / 4)))
+
+# Property tests draw the same cases every time.
+export PROPTEST_RNG_SEED ?= 1
 
 PURE_CRATES := protocol ledger consensus flow replica checker tidy
 # The tests that have no real clock, as a filter of nextest.
@@ -20,18 +26,17 @@ LINTING := CARGO_TARGET_DIR=$(TARGET)/lint
 
 # Each of these folders has a script, `check`, that prepares what it needs and then checks the folder.
 COMPUTED_FOLDERS := spec testing/sim fuzz bench
-LOCALNET_FOLDERS := sdk/python sdk/java sdk/node sdk/faults sdk/gateway proto deploy deploy/containers crates/node/console crates/gateway/page crates/follower/page
+# The longest come first.
+LOCALNET_FOLDERS := sdk/faults sdk/java sdk/python sdk/node sdk/gateway proto deploy deploy/containers crates/node/console crates/gateway/page crates/follower/page
 
-COMPUTING := $(COMPUTED_FOLDERS) deny format lint doc contained doctests gateway-clients next-wire clockless-tests
+COMPUTING := $(COMPUTED_FOLDERS) deny format lint doc contained release-profile doctests gateway-clients next-wire clockless-tests
 
 STEP = @.ci/step $@
-# A step that only computes gets a core only while nothing else wants it, so no compiler or solver delays a validator.
-IDLE_STEP = $(STEP) chrt --idle 0 env
 SUBMAKE := --no-print-directory --output-sync --keep-going
 # These let nextest run what has been built, without waiting for Cargo's lock.
 NEXTEST := cargo nextest run --binaries-metadata $(TARGET)/test-binaries.json --cargo-metadata $(TARGET)/metadata.json
 
-.PHONY: quick test steps dist tools build sim-build nextest-tool test-list clocked-tests upgrade $(COMPUTING) $(LOCALNET_FOLDERS)
+.PHONY: quick test steps fresh properties repeat dist tools build nextest-tool test-list clocked-tests upgrade $(COMPUTING) $(LOCALNET_FOLDERS)
 
 test:
 	@rm -f target/steps.tsv
@@ -39,17 +44,35 @@ test:
 	@$(MAKE) --no-print-directory steps; status=$$?; .ci/step; exit $$status
 	@echo "Every check passed."
 
-# With cores to spare, every step begins as soon as what it needs has been built. On a small machine the tests that run against
-# a real clock would starve the other steps and one another, so they come after those, and a few at a time.
+# A test that has a real clock fails if its validators are starved, above all of their disks' syncs. So the stages take turns: first
+# all that only computes, and then, once what that wrote is on the disk, the tests with a clock, a few at a time.
+# Once the programs have been built, a stage that fails does not stop the next, so that one run shows every failure.
 steps:
-ifeq ($(shell echo $$(($(CORES) >= 24))),1)
-	@$(MAKE) $(SUBMAKE) -j build clocked-tests $(LOCALNET_FOLDERS) $(COMPUTING)
-else
-	@$(MAKE) $(SUBMAKE) -j$(CORES) build $(COMPUTING)
-	@$(MAKE) $(SUBMAKE) --assume-old=test-list clocked-tests
-	@$(MAKE) $(SUBMAKE) --assume-old=build --assume-old=gateway-clients -j$(LOCALNETS_AT_ONCE) $(LOCALNET_FOLDERS)
-endif
-	@$(MAKE) $(SUBMAKE) --assume-old=next-wire upgrade
+	@$(MAKE) $(SUBMAKE) -j$(CORES) build $(COMPUTING); status=$$?; \
+	[ $$status = 0 ] || $(MAKE) $(SUBMAKE) test-list || exit; \
+	sync --file-system $(TARGET); \
+	$(MAKE) $(SUBMAKE) --assume-old=test-list clocked-tests || status=1; \
+	$(MAKE) $(SUBMAKE) --assume-old=build --assume-old=gateway-clients -j$(FOLDERS_AT_ONCE) $(LOCALNET_FOLDERS) || status=1; \
+	$(MAKE) $(SUBMAKE) --assume-old=next-wire upgrade || status=1; \
+	exit $$status
+
+# A failure here is a bug, though perhaps an old one. Keep its seed as a test.
+# OUTSIDER_FLAGS gives the outside checker the SDKs; see its README.
+SEED := $(shell date +%s)
+fresh:
+	@echo "The seed is $(SEED)."
+	@$(MAKE) $(SUBMAKE) PROPTEST_RNG_SEED=$(SEED) properties
+	$(STEP) testing/sim/variants/fast seeds --first $(SEED)000 --count 1000
+	$(STEP) cargo build --quiet --locked --release --bin epochal --bin epochal-lab
+	$(STEP) go build -C bench/outsider
+	$(STEP) bench/outsider/all $(TARGET)/release/epochal $(TARGET)/outsider $(SEED) $(OUTSIDER_FLAGS)
+
+properties: test-list
+	$(STEP) $(NEXTEST) --profile clockless --filterset 'package(epochal-protocol) | package(epochal-ledger)'
+
+repeat: test-list
+	$(if $(TESTS),,$(error name the tests, as in `make repeat TESTS=archive_loss::`))
+	testing/repeat $(REPEAT_FLAGS) -- $(NEXTEST) -- $(TESTS)
 
 quick: format lint
 	$(STEP) cargo test --quiet --locked $(PURE_CRATES:%=--package epochal-%)
@@ -68,19 +91,23 @@ tools:
 	$(STEP) .ci/tools
 
 format:
-	$(IDLE_STEP) cargo fmt --all --check
+	$(STEP) cargo fmt --all --check
 
 lint:
-	$(IDLE_STEP) $(LINTING) cargo clippy --quiet --locked --workspace --all-targets -- -D warnings
+	$(STEP) env $(LINTING) cargo clippy --quiet --locked --workspace --all-targets -- -D warnings
 
 doc:
-	$(IDLE_STEP) $(LINTING) RUSTDOCFLAGS="-D warnings" cargo doc --quiet --locked --workspace --no-deps --document-private-items
+	$(STEP) env $(LINTING) RUSTDOCFLAGS="-D warnings" cargo doc --quiet --locked --workspace --no-deps --document-private-items
 
 contained:
-	$(IDLE_STEP) $(LINTING) testing/sim/variants/contained
+	$(STEP) env $(LINTING) testing/sim/variants/contained
+
+# Its panics abort, which the SDKs' libraries must not do.
+release-profile:
+	$(STEP) env $(LINTING) cargo check --quiet --locked --release --workspace
 
 deny:
-	$(IDLE_STEP) sh -c '.ci/cargo-tool deny && cargo deny --locked check licenses bans sources'
+	$(STEP) sh -c '.ci/cargo-tool deny && cargo deny --locked check licenses bans sources'
 
 build:
 	$(STEP) cargo build --quiet --locked --workspace --all-targets
@@ -94,14 +121,14 @@ test-list: build nextest-tool
 
 # Each leaves every test's time in target/nextest/.
 clocked-tests: test-list
-	$(STEP) $(NEXTEST) --profile clocked --filterset 'not ($(CLOCKLESS))'
+	$(STEP) $(NEXTEST) --profile clocked --test-threads $(CLOCKED_THREADS) --filterset 'not ($(CLOCKLESS))'
 
 clockless-tests: test-list
-	$(IDLE_STEP) $(NEXTEST) --profile clockless --filterset '$(CLOCKLESS)'
+	$(STEP) $(NEXTEST) --profile clockless --filterset '$(CLOCKLESS)'
 
 # nextest does not run these.
 doctests: test-list
-	$(IDLE_STEP) cargo test --quiet --locked --workspace --doc
+	$(STEP) cargo test --quiet --locked --workspace --doc
 
 gateway-clients:
 	$(STEP) sdk/gateway/build
@@ -109,21 +136,15 @@ gateway-clients:
 # A node with a wire version in which every message is encoded differently. It shares what the tests' build has compiled, and
 # leaves its programs in a folder of their own. It holds that build's lock, so it comes after the other steps that need that.
 next-wire: doctests
-	$(IDLE_STEP) CARGO_BUILD_BUILD_DIR=$(TARGET) CARGO_TARGET_DIR=$(TARGET)/next-wire \
+	$(STEP) env CARGO_BUILD_BUILD_DIR=$(TARGET) CARGO_TARGET_DIR=$(TARGET)/next-wire \
 		cargo build --quiet --locked --workspace --bin epochal --example pay --features epochal-node/next-wire
 
 # It measures, so it runs alone.
 upgrade: next-wire
 	$(STEP) release/upgrade --old $(TARGET)/debug/epochal --lab $(TARGET)/debug/epochal-lab --next-wire $(TARGET)/next-wire/debug/epochal
 
-# The simulator's scenarios take longest, so their build does not wait for idle cores.
-sim-build:
-	$(STEP) sh -c 'testing/sim/variants/fast test --list > /dev/null'
-
-testing/sim: sim-build
-
 $(COMPUTED_FOLDERS):
-	$(IDLE_STEP) $@/check
+	$(STEP) $@/check
 
 sdk/gateway: gateway-clients
 
