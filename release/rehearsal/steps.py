@@ -29,8 +29,9 @@ UNSENT = "transfer --from 10 --to 11 --amount 0.01 --idempotency-key unsent"
 class Rehearsal:
     """Each bank has a part of its own.
 
-    Bank 0 prunes, and has a gateway on a folder. Bank 1 has a gateway on PostgreSQL. Banks 2 and 3 pay with
-    the command. Bank 4 restores an old backup, and bank 5 a whole old home. Bank 6 misses the upgrade.
+    Bank 0 prunes, and has a gateway on a folder. Bank 1 has a gateway on PostgreSQL, with a key file.
+    Banks 2 and 3 pay with the command. Bank 4 restores an old backup, and bank 5 a whole old home. Bank 6
+    misses the upgrade. One more member stands removed, so the directory names it.
     """
 
     def __init__(self, folder: Path, old: Path, new: Path, first_port: int, running: ExitStack) -> None:
@@ -95,9 +96,16 @@ class Rehearsal:
                 f"listen = '{bank.gateway}'\nstore = '{store}'\ndecryption_keys = ['details.key']\n"
                 f"callers = [{{ name = 'core', token_file = 'gateway.token', clients = [{bank.number}] }}]\n"
             )
+        self.give_a_key_file(self.gateways[1])
+        for bank in self.gateways:
             bank.start("gateway")
         for payer in self.payers:
             payer.start()
+        first = self.banks[0]
+        applicant = f"--name gone --address 127.0.0.1:1 --operator-key {first.keygen('gone.key')}"
+        first.run(f"apply --home gone {applicant} --out gone.json")
+        self.resolve("admit gone.json")
+        self.resolve(f"remove {BANKS}")
         self.deal()
         self.close()
 
@@ -143,7 +151,6 @@ class Rehearsal:
     def upgrade_the_rest(self) -> None:
         for number in [1, 2, 3, 5]:
             self.install(self.banks[number], self.new)
-        (next((self.banks[2].home / "outbox").glob("*-client-2")) / "encrypted").unlink(missing_ok=True)
         self.deal()
         for payer in self.payers:
             payer.repeat(20)
@@ -155,6 +162,7 @@ class Rehearsal:
         self.close()
         self.banks[0].await_status(version=version)
         self.close()
+        self.resolve("set-time-limit 1h")
         for bank in self.banks[:6]:
             bank.await_status(role="voting", ready=True, unnamed_cosigner=None, trouble=None)
         self.deal()
@@ -194,9 +202,8 @@ class Rehearsal:
             bank.start("gateway")
 
     def move_to_a_key_file(self) -> None:
-        bank = self.gateways[1]
-        config = bank.folder / "gateway.toml"
-        config.write_text(f"key_file = 'keys'\n{config.read_text()}")
+        bank = self.gateways[0]
+        self.give_a_key_file(bank)
         bank.stop("gateway")
         bank.start("gateway")
         self.deal()
@@ -289,6 +296,11 @@ class Rehearsal:
             bank.stop("gateway", how=signal.SIGKILL)
             bank.start("gateway")
         self.await_payments()
+
+    @staticmethod
+    def give_a_key_file(bank: Bank) -> None:
+        config = bank.folder / "gateway.toml"
+        config.write_text(f"key_file = 'keys'\n{config.read_text()}")
 
     @staticmethod
     def copy(bank: Bank, source: str, target: str) -> None:

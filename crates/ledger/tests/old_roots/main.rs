@@ -14,6 +14,7 @@ mod recording;
 mod signed_log;
 mod version_2;
 mod version_3;
+mod version_4;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,16 +34,18 @@ fn genesis_of(history: &History) -> Genesis {
     serde_json::from_str(&history.genesis).unwrap()
 }
 
-#[test]
-fn every_operation_gives_the_roots_of_the_first_release() {
+/// Checks that the histories of a release whose newest protocol version was this give their roots, and returns their entries.
+fn replay(histories: &[History], newest: u32) -> Vec<Entry> {
     let mut entries = Vec::new();
-    for (nth, history) in recorded().0.iter().enumerate() {
+    for (nth, history) in histories.iter().enumerate() {
         let mut ledger = genesis_of(history).in_memory().unwrap().1;
         let mut versions = BTreeMap::new();
         for (at, step) in history.steps.iter().enumerate() {
             let (execution, roots) = match step {
-                // The first release's ledger went on under a version that it did not know. Its nodes stopped there.
-                Step::Execute(epoch, ..) | Step::Recover(epoch, ..) if versions.get(epoch) > Some(&1) => {
+                // That release's ledger went on under a version that it did not know. Its nodes stopped there.
+                Step::Execute(epoch, ..) | Step::Recover(epoch, ..)
+                    if versions.get(epoch) > Some(&newest) =>
+                {
                     break;
                 }
                 Step::Execute(epoch, time, requests, roots) => {
@@ -73,6 +76,12 @@ fn every_operation_gives_the_roots_of_the_first_release() {
             entries.extend(execution.entries);
         }
     }
+    entries
+}
+
+#[test]
+fn every_operation_gives_the_roots_of_the_first_release() {
+    let entries = replay(&recorded().0, 1);
     let requests = || entries.iter().filter_map(Entry::request);
     let tags = BTreeSet::from_iter(requests().map(|(request, _)| codec::encode(&request.operation())[0]));
     assert_eq!(tags.len(), OPERATIONS);

@@ -24,7 +24,7 @@ const EXPORT: &str = "former_exports = ['export']";
 
 /// A call to the old gateway, and its answer.
 #[derive(Deserialize)]
-struct Call {
+pub struct Call {
     key: String,
     body: Value,
     status: u16,
@@ -33,8 +33,15 @@ struct Call {
 
 /// The network under this release's node, the database, and each client's calls.
 fn unpack(release: &str) -> (Cluster, Postgres, [Vec<Call>; 2]) {
+    let (cluster, postgres) = start_from(&format!("gateways-{release}"));
+    let calls = serde_json::from_slice(&fs::read(cluster.path().join("orders.json")).unwrap()).unwrap();
+    (cluster, postgres, calls)
+}
+
+/// Starts the network and the database of a fixture.
+pub fn start_from(name: &str) -> (Cluster, Postgres) {
     let (mut cluster, postgres) = (Cluster::empty(), Postgres::new());
-    let fixture = format!("{}/tests/fixtures/gateways-{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let fixture = format!("{}/tests/fixtures/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = Command::new("tar");
     tar.args(["--no-same-owner", "-xJf", &fixture, "-C"]).arg(cluster.path());
     shell::succeeds(tar);
@@ -47,8 +54,7 @@ fn unpack(release: &str) -> (Cluster, Postgres, [Vec<Call>; 2]) {
     let mut load = postgres.psql(r"\set ON_ERROR_STOP on");
     load.args(["-f", "-"]).stdin(fs::File::open(cluster.path().join("store.sql")).unwrap());
     assert!(load.output().unwrap().status.success());
-    let calls = serde_json::from_slice(&fs::read(cluster.path().join("orders.json")).unwrap()).unwrap();
-    (cluster, postgres, calls)
+    (cluster, postgres)
 }
 
 /// Kills it ever later after its start, until it has imported all that it can. Release 02233261 left two orders with no key.
@@ -77,6 +83,16 @@ fn paid(cluster: &Cluster, client: usize) -> usize {
     cluster.json(&format!("balance {}", 2 * client + 1))["balance"].as_u64().unwrap() as usize - 1_000_000
 }
 
+/// Repeats the calls, and demands that each has its old outcome and pays nothing again.
+pub fn assert_paid_once(cluster: &Cluster, gateway: &Gateway, client: usize, calls: &[Call]) {
+    for call in calls {
+        let (status, answer) = repeat(gateway, call);
+        assert_eq!(status, if call.status == 202 { 200 } else { call.status }, "{answer}");
+        assert!(call.position.is_none_or(|position| answer["position"] == position), "{answer}");
+    }
+    assert_eq!(paid(cluster, client), calls.len() - 1, "one was refused");
+}
+
 /// Demands that no old key pays in a network that was founded from an export, and that a new one does.
 fn assert_only_new_keys_pay(new: &Cluster, gateway: &Gateway, client: usize, calls: &[Call]) {
     let before = paid(new, client);
@@ -97,14 +113,7 @@ fn import_and_then_export(release: &str) {
         cluster.close_epoch();
     }
     for (client, store) in ["store = 'store'", &postgres.setting()].into_iter().enumerate() {
-        let assert_each_is_paid_once = |gateway: Gateway| {
-            for call in &calls[client] {
-                let (status, answer) = repeat(&gateway, call);
-                assert_eq!(status, if call.status == 202 { 200 } else { call.status }, "{answer}");
-                assert!(call.position.is_none_or(|position| answer["position"] == position), "{answer}");
-            }
-            assert_eq!(paid(&cluster, client), calls[client].len() - 1, "one was refused");
-        };
+        let assert_each_is_paid_once = |it: Gateway| assert_paid_once(&cluster, &it, client, &calls[client]);
         let mut upgraded = gateway_of(&cluster, client, store);
         import_through_kills(&mut upgraded, release);
         assert_each_is_paid_once(upgraded);

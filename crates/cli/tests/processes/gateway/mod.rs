@@ -22,6 +22,7 @@ mod iso_status;
 mod iso_whose;
 mod key_files;
 mod kills;
+mod last_release;
 mod limits;
 mod lone_endpoint;
 mod netted;
