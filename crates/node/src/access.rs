@@ -102,23 +102,37 @@ impl Need {
     }
 }
 
-/// Keeps from a credential that only pays those receipts of its own client that hold other clients' payments.
+/// Holds an answer against its credential's rights as they are when it is given, since a call can wait for seconds.
+///
+/// It also keeps from a credential that only pays those receipts of its own client that hold other clients' payments.
 pub struct Screen {
+    access: Arc<Access>,
+    need: Need,
     /// Whoever submits the very request has those payments already.
     submitted: Option<Request>,
 }
 
 impl Screen {
     pub fn lets_through(&self, response: &Response) -> bool {
-        let Response::Receipt(receipt) = response else { return true };
-        receipt.entry.request().is_none_or(|(request, _)| self.shows(request))
+        match response {
+            Response::Receipt(receipt) if let Some((request, _)) = receipt.entry.request() => {
+                self.shows(request)
+            }
+            _ => self.access.permits(self.need),
+        }
     }
 
     /// Whether the receipt of this request passes.
     pub fn shows(&self, request: &Request) -> bool {
-        request.transfer_count() > 0
-            || self.submitted.as_ref() == Some(request)
-            || !matches!(request.operation(), Operation::ProvePayment { .. } | Operation::SettleNet { .. })
+        let is_its_own = || {
+            request.transfer_count() > 0
+                || self.submitted.as_ref() == Some(request)
+                || !matches!(
+                    request.operation(),
+                    Operation::ProvePayment { .. } | Operation::SettleNet { .. }
+                )
+        };
+        self.access.reads_all.load(SeqCst) || (self.access.permits(self.need) && is_its_own())
     }
 }
 
@@ -170,48 +184,21 @@ impl ReadLog {
     }
 }
 
-/// One credential's rights. They can change under its open streams, so another member's listing of its key need not close those.
-pub struct Access {
-    name: Arc<str>,
-    rights: RwLock<(Scope, Option<MemberId>)>,
-    /// Whether the scope is [`Scope::All`]. Every submission on every thread looks, so it is kept outside the lock too.
-    reads_all: AtomicBool,
+/// What a credential may do, and how its reads are logged.
+pub struct Rights {
+    /// What the access log calls it. The one that the config names `own` is the operator's.
+    pub name: Arc<str>,
+    pub scope: Scope,
+    /// The member whose accounts it reads without a trace.
+    pub member: Option<MemberId>,
     pub log: Arc<ReadLog>,
 }
 
-impl Access {
-    /// It may pay for nobody until it is [granted](Self::grant) more.
-    pub fn new(name: &str, log: Arc<ReadLog>) -> Arc<Self> {
-        Arc::new(Self {
-            name: name.into(),
-            rights: RwLock::new((Scope::Pay(BTreeSet::new()), None)),
-            reads_all: false.into(),
-            log,
-        })
-    }
-
-    /// Replaces its scope, and the member whose accounts it reads without a trace.
-    pub fn grant(&self, scope: Scope, member: Option<MemberId>) {
-        let mut rights = self.rights.write();
-        self.reads_all.store(scope == Scope::All, SeqCst);
-        *rights = (scope, member);
-    }
-
-    /// What the answer to this call must pass, unless the credential reads all.
-    pub fn screen(&self, call: &Call) -> Option<Box<Screen>> {
-        let submitted = || if let Call::Submit(request) = call { Some(request.copy()) } else { None };
-        (!self.reads_all.load(SeqCst)).then(|| Screen { submitted: submitted() }.into())
-    }
-
-    /// Refuses what is beyond the scope, and notes a read that could be of another bank's affairs.
-    pub fn check(&self, need: Need) -> Result<(), CallError> {
-        if matches!(need, Need::Sender(_)) && self.reads_all.load(SeqCst) {
-            return Ok(());
-        }
-        let (scope, member) = &*self.rights.read();
-        match (scope, need) {
-            (_, Need::Nothing) | (Scope::All, Need::Sender(_)) => {}
-            (Scope::All, Need::Read(read)) => self.log.note(&self.name, *member, read, Instant::now()),
+impl Rights {
+    fn permit(&self, need: Need) -> bool {
+        match (&self.scope, need) {
+            (_, Need::Nothing) | (Scope::All, Need::Sender(_) | Need::Read(_)) => true,
+            (Scope::All, Need::Operator) => *self.name == *crate::Credential::OWN,
             (
                 Scope::Pay(clients),
                 Need::Sender(Sender::Client(client))
@@ -219,11 +206,66 @@ impl Access {
                     Read::Receipt { sender: Sender::Client(client) }
                     | Read::Sequence { sender: Sender::Client(client) },
                 ),
-            ) if clients.contains(&client) => {}
-            (Scope::All, Need::Operator) if *self.name == *crate::Credential::OWN => {}
-            (Scope::Pay(_), _) | (_, Need::Operator) => return Err(CallError::Forbidden),
+            ) => clients.contains(&client),
+            (Scope::Pay(_), _) => false,
         }
-        Ok(())
+    }
+}
+
+/// One credential's rights. They can change under its open streams, so another member's listing of its key need not close those.
+pub struct Access {
+    rights: RwLock<Rights>,
+    /// Whether the scope is [`Scope::All`]. Every submission on every thread looks, so it is kept outside the lock too.
+    reads_all: AtomicBool,
+}
+
+impl Access {
+    pub fn new(rights: Rights) -> Arc<Self> {
+        Arc::new(Self { reads_all: (rights.scope == Scope::All).into(), rights: RwLock::new(rights) })
+    }
+
+    /// Replaces its rights, for the calls that are waiting too.
+    pub fn grant(&self, new: Rights) {
+        let mut rights = self.rights.write();
+        self.reads_all.store(new.scope == Scope::All, SeqCst);
+        *rights = new;
+    }
+
+    /// Leaves it only the calls that show no balance and no payment.
+    pub fn withdraw(&self) {
+        let mut rights = self.rights.write();
+        self.reads_all.store(false, SeqCst);
+        rights.scope = Scope::Pay(BTreeSet::new());
+    }
+
+    /// What the answer to this call must pass, if anything.
+    ///
+    /// A submission with a credential that reads all is spared that cost. It waits only if its sender has signed it, and its answer
+    /// is about that sender's own sequence.
+    pub fn screen(self: &Arc<Self>, call: &Call) -> Option<Box<Screen>> {
+        let (need, submitted) = match (Need::of(call), call) {
+            (Need::Nothing, _) => return None,
+            (_, Call::Submit(_)) if self.reads_all.load(SeqCst) => return None,
+            (need, Call::Submit(request)) => (need, Some(request.copy())),
+            (need, _) => (need, None),
+        };
+        Some(Screen { access: self.clone(), need, submitted }.into())
+    }
+
+    /// Whether this is within its rights.
+    pub fn permits(&self, need: Need) -> bool {
+        (!matches!(need, Need::Operator) && self.reads_all.load(SeqCst)) || self.rights.read().permit(need)
+    }
+
+    /// Refuses what is beyond its rights, and notes a read that could be of another bank's affairs.
+    pub fn check(&self, need: Need) -> Result<(), CallError> {
+        if let Need::Read(read) = need
+            && let Rights { name, scope: Scope::All, member, log } = &*self.rights.read()
+        {
+            log.note(name, *member, read, Instant::now());
+            return Ok(());
+        }
+        if self.permits(need) { Ok(()) } else { Err(CallError::Forbidden) }
     }
 }
 
@@ -231,11 +273,28 @@ impl Access {
 mod tests {
     use super::*;
 
+    fn rights(name: &str, scope: Scope) -> Rights {
+        Rights {
+            name: name.into(),
+            scope,
+            member: None,
+            log: ReadLog::new(tokio::sync::mpsc::unbounded_channel().0),
+        }
+    }
+
+    #[test]
+    fn an_answer_is_held_against_the_rights_as_they_are_when_it_is_given() {
+        let access = Access::new(rights("reader", Scope::All));
+        let screen = access.screen(&Call::Receipts(Vec::new())).unwrap();
+        assert!(screen.lets_through(&Response::Receipts(Vec::new())));
+        access.grant(rights("reader", Scope::Pay([ClientId(0)].into())));
+        assert!(!screen.lets_through(&Response::Receipts(Vec::new())));
+    }
+
     #[test]
     fn only_the_operators_credential_takes_or_ends_a_turn() {
         let may = |name, scope| {
-            let access = Access::new(name, ReadLog::new(tokio::sync::mpsc::unbounded_channel().0));
-            access.grant(scope, None);
+            let access = Access::new(rights(name, scope));
             access.check(Need::of(&Call::Turn(epochal_replica::TurnStep::End.into()))).is_ok()
         };
         assert!(may("own", Scope::All));

@@ -21,11 +21,14 @@ use crate::runtime::dispatcher::Caller;
 
 /// Reads a page of an account's statement.
 pub async fn get_statement(caller: Caller, call: GetStatementRequest) -> StatementResponse {
+    serve(caller, Read::Statement { account: AccountId(call.account) }, |caller, index| {
+        statement(caller, index, call)
+    })
+    .await
+}
+
+async fn statement(caller: Caller, index: Arc<Index>, call: GetStatementRequest) -> StatementResponse {
     let account = AccountId(call.account);
-    let (caller, index) = match admit(&caller, Read::Statement { account }) {
-        Ok(admitted) => admitted,
-        Err(refusal) => return refusal,
-    };
     let reference = match (!call.reference.is_empty()).then(|| call.reference.parse()).transpose() {
         Ok(reference) => reference,
         Err(flaw) => return malformed(&caller, format!("the reference: {flaw}")),
@@ -72,11 +75,12 @@ pub async fn get_statement(caller: Caller, call: GetStatementRequest) -> Stateme
 
 /// Reads a page of the entries that name a client's accounts.
 pub async fn get_feed(caller: Caller, call: GetFeedRequest) -> FeedResponse {
+    serve(caller, Read::Feed { client: ClientId(call.client) }, |caller, index| feed(caller, index, call))
+        .await
+}
+
+async fn feed(caller: Caller, index: Arc<Index>, call: GetFeedRequest) -> FeedResponse {
     let client = ClientId(call.client);
-    let (caller, index) = match admit(&caller, Read::Feed { client }) {
-        Ok(admitted) => admitted,
-        Err(refusal) => return refusal,
-    };
     let form = match call {
         GetFeedRequest { items_only: true, .. } => FeedForm::ItemsOnly,
         GetFeedRequest { shares_proof: true, .. } => FeedForm::SharedProof,
@@ -118,11 +122,14 @@ pub async fn get_feed(caller: Caller, call: GetFeedRequest) -> FeedResponse {
 
 /// Reads a page of the numbers of a client's accounts.
 pub async fn get_accounts(caller: Caller, call: GetAccountsRequest) -> AccountsResponse {
+    serve(caller, Read::Accounts { client: ClientId(call.client) }, |caller, index| {
+        accounts(caller, index, call)
+    })
+    .await
+}
+
+async fn accounts(caller: Caller, index: Arc<Index>, call: GetAccountsRequest) -> AccountsResponse {
     let client = ClientId(call.client);
-    let (caller, index) = match admit(&caller, Read::Accounts { client }) {
-        Ok(admitted) => admitted,
-        Err(refusal) => return refusal,
-    };
     let limit = at_most(call.limit, [limits::LISTED_ACCOUNTS; 2]);
     match index.accounts(&caller, client, AccountId(call.from), limit, Position(call.min_position)).await {
         Ok((accounts, proof)) => {
@@ -132,6 +139,20 @@ pub async fn get_accounts(caller: Caller, call: GetAccountsRequest) -> AccountsR
         }
         Err(problem) => refused(&caller, problem),
     }
+}
+
+/// Answers from the index, if the credential may make this read both when the call begins and when its answer is ready.
+async fn serve<R: ApiResponse, F: Future<Output = R>>(
+    caller: Caller,
+    read: Read,
+    answer: impl FnOnce(Caller, Arc<Index>) -> F,
+) -> R {
+    let (permitted, index) = match admit(&caller, read) {
+        Ok(admitted) => admitted,
+        Err(refusal) => return refusal,
+    };
+    let response = answer(permitted, index).await;
+    if caller.may_still(read) { response } else { refused(&caller, CallError::Forbidden) }
 }
 
 /// The index and a caller for it, if the node keeps one and the credential may make this read.

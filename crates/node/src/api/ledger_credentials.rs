@@ -13,6 +13,8 @@ use crate::{Credential, Grant};
 /// Whose budgets a credential uses.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Share {
+    /// Its own, as one that has a line in the config.
+    Line(Hash),
     /// Its own, as one that this node's bank has listed.
     Own(Hash),
     /// Those of the credentials that just these members list, where `None` is the overseer. A member that copies another's

@@ -93,6 +93,12 @@ pub(super) struct Members {
 }
 
 impl Members {
+    /// So many members have been admitted, and nothing else is known.
+    #[cfg(test)]
+    pub fn with_admitted(count: u32) -> Self {
+        Self { admitted: (0..count).map(MemberId).collect(), ..Self::default() }
+    }
+
     pub fn named_by(&self, tie: &Tie) -> Option<MemberId> {
         match tie {
             Tie::Own => self.own.as_ref().map(|(own, _)| *own),

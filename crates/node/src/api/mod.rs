@@ -14,6 +14,7 @@ mod index_methods;
 mod json;
 mod json_mapping;
 mod ledger_credentials;
+mod listings;
 mod members;
 mod metering;
 mod methods;
@@ -209,7 +210,8 @@ impl Api {
         let budgets =
             self.auth.authenticate(request.headers()).inspect_err(|_| _ = metrics.unauthorized.inc())?;
         let mut sessions = connection.sessions.lock();
-        let known = sessions.iter().position(|session| Arc::ptr_eq(&session.budgets, &budgets));
+        // A connection keeps the budgets that it began with, if its credential moves to another share.
+        let known = sessions.iter().position(|session| Arc::ptr_eq(&session.budgets.ended, &budgets.ended));
         let place = known.unwrap_or(sessions.len());
         if known.is_none() {
             sessions.push(self.open_session(budgets.clone(), connection)?);

@@ -190,6 +190,11 @@ impl Caller {
         Ok(self.clone().with_access(None))
     }
 
+    /// Whether the credential may still make a read that it has begun.
+    pub fn may_still(&self, read: Read) -> bool {
+        self.access.as_ref().is_none_or(|access| access.permits(Need::Read(read)))
+    }
+
     /// The number of the connection's credential.
     pub fn credential(&self) -> u32 {
         self.accounts.connection.credential

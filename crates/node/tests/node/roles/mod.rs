@@ -295,3 +295,24 @@ fn a_service_cannot_find_a_rivals_payment_by_testing_guesses_against_a_hash() {
     let found = (0..1000).find(|&amount| path.contains(&accounts_after(amount)));
     assert_eq!(found, None, "the service has worked out the amount");
 }
+
+#[test]
+fn a_feed_that_is_waiting_shows_nothing_once_its_credential_has_been_confined() {
+    let (solo, secret) = (network(), AccessKey(key(9)));
+    let token =
+        secret.token_for(&Audience::of(&format!("http://{}", solo.config.api_listen)).unwrap()).to_string();
+    let list = |sequence, role, status| {
+        let credential = ListedCredential { key: secret.0.public(), role, expires: None };
+        settle(&solo, "reader", sign(&solo, OPERATOR, sequence, &Operation::SetCredential { credential }));
+        await_status(&solo, &token, "/v1/get_balance", "", status);
+    };
+    list(0, AccessRole::Member, 200);
+    let (address, bearer) = (solo.config.api_listen, format!("authorization: Bearer {token}\r\n"));
+    let waiting = std::thread::spawn(move || {
+        http_with(address, "POST /v1/get_feed", &bearer, r#"{"from": 5, "wait_ms": 4000}"#).unwrap().1
+    });
+    list(1, AccessRole::Pay { client: ClientId(1) }, 403);
+    let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference: REFERENCE };
+    settle(&solo, "reader", sign(&solo, RIVAL, 4, &pay(transfer)));
+    assert!(!has_secret(waiting.join().unwrap().as_bytes()));
+}
