@@ -66,7 +66,8 @@ impl Client {
     pub async fn limits(&self, account: AccountId, deadline: Duration) -> Result<AccountLimits, Error> {
         let admitted_at = self.admit(deadline).await?;
         let Bank { profile, cutoff, head, .. } = self.bank_of(account, deadline).await?;
-        let table = self.table(profile.segments(notes::LIMITS_TABLE), deadline).await?;
+        let table =
+            self.table(notes::LIMITS_TABLES.map(|table| profile.segments(table)).concat(), deadline).await?;
         let granted = notes::find::<_, notes::Allowance>(&table, head.time, |key, _| match key {
             Key::Allowance(of, client) if of == account => Some(client),
             _ => None,

@@ -314,8 +314,8 @@ fn heirs(founders: &[MemberId], members: &[MemberStatus]) -> Result<Vec<Heir>, B
     founders.iter().enumerate().map(heir).collect()
 }
 
-/// A genesis cannot freeze a member, so the governors' freeze is put on each of its accounts. Nor can it ask for a second
-/// key, or hold caps, so an account that had either pays nothing until its bank has set that again.
+/// A genesis cannot freeze or remove a member, so the governors' freeze is put on each of its accounts, and a removal freezes their
+/// credits. Nor can it ask for a second key, or hold caps, so an account that had either pays nothing until its bank has set that again.
 fn carry_over(
     ledger: &mut Ledger,
     id: AccountId,
@@ -323,7 +323,8 @@ fn carry_over(
 ) -> Result<OpeningAccount, Damage> {
     let old = ledger.account(id)?.expect("the supply check has read every account");
     let (member, _) = ledger.client(old.owner)?.expect("only a client can own an account");
-    let (by_bank, by_governors) = (old.frozen, members[member.0 as usize].frozen);
+    let (by_bank, mut by_governors) = (old.frozen, members[member.0 as usize].frozen);
+    by_governors.credits |= ledger.removed().contains(&member);
     let frozen = Freeze {
         debits: by_bank.debits || by_governors.debits || old.needs_approval || old.is_capped,
         credits: by_bank.credits || by_governors.credits,

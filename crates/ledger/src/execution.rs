@@ -530,7 +530,7 @@ fn perform(
         }
         (Client(id), SetAllowance { account, client, caps }) => {
             accounts::read_own(context, id, account)?;
-            spending::set_allowance(context, id, account, client, caps)
+            spending::set_allowance(context, Some(id), id, account, client, caps)
         }
         (Operator(id), SetAllowance { account, client, caps }) => {
             accounts::allow_as_operator(context, id, account, client, caps)

@@ -9,19 +9,19 @@ use crate::layout::Committed;
 use crate::{Damage, InheritedTags, Ledger, key_books};
 
 impl Ledger {
-    /// Every member's unexpired notes in this table whose keys `select` takes, each with its expiry and its value.
+    /// Every member's unexpired notes in these tables whose keys `select` takes, each with its expiry and its value.
     ///
     /// # Panics
     /// If `T` is not the type of those notes' values.
     pub fn notes<K, T: BorshDeserialize>(
         &mut self,
-        table: usize,
+        tables: &[usize],
         select: impl Fn(Key) -> Option<K>,
     ) -> Result<Vec<(K, Time, T)>, Damage> {
         let profiles = self.committed().registry.profiles.iter();
-        let segments = Vec::from_iter(
-            profiles.flat_map(|(_, profile)| profile.notes[table].iter().copied().enumerate()),
-        );
+        let segments = Vec::from_iter(profiles.flat_map(|(_, profile)| {
+            tables.iter().flat_map(|&table| profile.segments(table).iter().copied().enumerate())
+        }));
         let (now, mut found) = (self.tip().ledger_head.time, Vec::new());
         for (nth, base) in segments {
             for address in (0..buckets_in(nth) * BUCKET_SLOTS).map(|slot| base + slot * SLOT_RECORDS) {
@@ -76,6 +76,11 @@ impl Ledger {
     /// The overseer, if the governors have named one.
     pub fn overseer(&self) -> Option<&epochal_protocol::Overseer> {
         self.committed().registry.profiles.overseer()
+    }
+
+    /// The members that other banks cannot pay, because they were removed or evicted, in order.
+    pub fn removed(&self) -> &[epochal_protocol::MemberId] {
+        self.committed().registry.removed()
     }
 
     /// The scheme's rules and participants.

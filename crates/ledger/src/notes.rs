@@ -7,12 +7,16 @@
 //! A member's clients share its tables of returns, queued payments and approvals. Each such note names its sender, which
 //! may take only half of the room that the others leave in a bucket of the last segment. The slot ends with a [`KeyMark`], so
 //! that what a stolen key has left there gives way once that key is replaced.
+//!
+//! From protocol version 5 the same share binds the allowances that a client grants, and what the operator sets has a table of its own.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use epochal_protocol::notes::Key;
-use epochal_protocol::notes::{BUCKET_SLOTS, LIMITS_TABLE, SLOT_RECORDS, WAITING_TABLE, buckets_in};
-use epochal_protocol::state_tree::Record;
-use epochal_protocol::{AccountId, ClientId, Domain, Hash, MemberId, Refusal, Time, codec};
+use epochal_protocol::notes::{
+    ALLOWANCES_TABLE, BUCKET_SLOTS, OPERATOR_TABLE, SLOT_RECORDS, WAITING_TABLE, buckets_in,
+};
+use epochal_protocol::state_tree::{FIRST_ACCOUNT, Record};
+use epochal_protocol::{Account, AccountId, ClientId, Domain, Hash, MemberId, Refusal, Time, codec};
 
 use crate::context::{ExecutionContext, Failure, require};
 use crate::layout::{Records, spread};
@@ -23,6 +27,8 @@ use crate::state::Damage;
 pub const NEVER: Time = Time(u64::MAX);
 
 const APPROVALS_TABLE: usize = 3;
+/// The first protocol version in which no client's allowances can take the room of the operator's notes, or of another client's.
+const LIMITS_APART_FROM_VERSION: u32 = 5;
 
 /// The first bytes of the key that signed for a note. A thief cannot choose the key that replaces its own, so a few are enough.
 type KeyMark = [u8; 4];
@@ -59,11 +65,17 @@ pub struct Returnable {
     pub sender: Option<ClientId>,
 }
 
-/// The number of the table to which this protocol version adds a key, and the most segments that this may have.
-fn table_of(key: Key, version: u32) -> (usize, usize) {
+/// The number of the table to which this protocol version adds a key, and the most segments that this may have. An allowance with
+/// no `sender` is the operator's.
+fn table_of(key: Key, sender: Option<ClientId>, version: u32) -> (usize, usize) {
     match key {
         Key::Pin(_) | Key::Payment(_) => (0, 9),
-        Key::Allowance(..) | Key::ApprovalRule(_) => (LIMITS_TABLE, 7),
+        Key::Allowance(..) | Key::ApprovalRule(_)
+            if sender.is_none() && version >= LIMITS_APART_FROM_VERSION =>
+        {
+            (OPERATOR_TABLE, 7)
+        }
+        Key::Allowance(..) | Key::ApprovalRule(_) => (ALLOWANCES_TABLE, 7),
         Key::Approval(_) if version >= 3 => (APPROVALS_TABLE, 7),
         Key::Approval(_) | Key::Queued(_) => (WAITING_TABLE, 7),
     }
@@ -131,10 +143,10 @@ pub fn get<T: BorshDeserialize>(
 ) -> Result<Option<Note<T>>, Damage> {
     let Some(profile) = context.registry.profiles.get(member) else { return Ok(None) };
     let encoded = codec::encode(&key);
-    // An approval that version 2 gave stays where it is.
-    let [table, former] = [context.registry.header.version, 2].map(|version| table_of(key, version).0);
+    // A note stays where an earlier version put it, and a client's allowances go where version 2 put them all.
+    let [table, former] = [context.registry.header.version, 2].map(|version| table_of(key, None, version).0);
     let tables = [table].into_iter().chain((former != table).then_some(former));
-    for address in tables.flat_map(|table| slots_of(key, &profile.notes[table])) {
+    for address in tables.flat_map(|table| slots_of(key, profile.segments(table))) {
         let record = context.state.get(address)?;
         // The first record holds enough of the key to rule out every note of another kind.
         if context.time < expiry_in(&record) && record[8..].iter().zip(&encoded).all(|(a, b)| a == b) {
@@ -153,18 +165,8 @@ pub fn get<T: BorshDeserialize>(
     Ok(None)
 }
 
-/// Adds a note under a key that has none. If there is no room, it is refused and nothing has changed.
-fn add(
-    context: &mut ExecutionContext,
-    member: MemberId,
-    key: Key,
-    expires: Time,
-    value: impl BorshSerialize,
-) -> Result<(), Failure> {
-    add_for(context, member, None, key, expires, value)
-}
-
-/// The same within the share of its sender, if it has one.
+/// Adds a note under a key that has none, within the share of its sender if it has one. If there is no room, it is refused and nothing
+/// has changed.
 pub fn add_for(
     context: &mut ExecutionContext,
     member: MemberId,
@@ -174,8 +176,10 @@ pub fn add_for(
     value: impl BorshSerialize,
 ) -> Result<(), Failure> {
     let version = context.registry.header.version;
-    let (table, most_segments) = table_of(key, version);
+    let (table, most_segments) = table_of(key, sender, version);
     let (sender, mark) = match sender {
+        // An allowance outlasts the key that granted it, so it never gives way.
+        _ if table == ALLOWANCES_TABLE => (sender.filter(|_| version >= LIMITS_APART_FROM_VERSION), UNMARKED),
         Some(client) if version >= 3 => (sender, present_mark(context, client)?.unwrap_or(UNMARKED)),
         _ => (None, UNMARKED),
     };
@@ -184,7 +188,7 @@ pub fn add_for(
             .registry
             .profiles
             .get(member)
-            .map(|profile| profile.notes[table].clone())
+            .map(|profile| profile.segments(table).to_vec())
             .unwrap_or_default();
         let slots = Vec::from_iter(slots_of(key, &segments));
         for (nth, &address) in slots.iter().enumerate() {
@@ -204,7 +208,7 @@ pub fn add_for(
             Refusal::TooMany,
         )?;
         let base = take_salted(context, buckets_in(count) * BUCKET_SLOTS * SLOT_RECORDS)?;
-        context.edit().profile_mut(member).notes[table].push(base);
+        context.edit().profile_mut(member).add_segment(table, base);
     }
 }
 
@@ -224,10 +228,17 @@ fn slot_within_share(
             continue;
         }
         let holder = match key {
+            // Only an account's owner grants them here, but for what the operator set under an earlier version.
+            Key::Allowance(account, _) => {
+                let account = Account::from_record(&context.state.get(FIRST_ACCOUNT + account.0)?);
+                own += usize::from(account.is_some_and(|account| account.owner == sender));
+                None
+            }
+            Key::ApprovalRule(_) => None,
             Key::Pin(_) => value_at::<Pin>(context, address)?.sender,
             Key::Payment(_) => value_at::<Returnable>(context, address)?.sender,
             // An approval of version 2 names no sender.
-            _ if table_of(key, 3).0 != table => None,
+            _ if table_of(key, None, 3).0 != table => None,
             _ => Some(value_at(context, address)?),
         };
         let Some(holder) = holder else { continue };
@@ -259,17 +270,18 @@ fn take_salted(context: &mut ExecutionContext, records: u64) -> Result<u64, Dama
     Ok(base)
 }
 
-/// Replaces the note under this key, or else adds one. With `None`, it removes the note if there is one.
+/// Replaces the note under this key, or else [adds](add_for) one. With `None`, it removes the note if there is one.
 pub fn set<T: BorshSerialize + BorshDeserialize>(
     context: &mut ExecutionContext,
     member: MemberId,
+    sender: Option<ClientId>,
     key: Key,
     new: Option<(Time, T)>,
 ) -> Result<(), Failure> {
     match (get::<T>(context, member, key)?, new) {
         (Some(old), Some((expires, value))) => Note { expires, value, ..old }.save(context)?,
         (Some(old), None) => old.remove(context)?,
-        (None, Some((expires, value))) => add(context, member, key, expires, value)?,
+        (None, Some((expires, value))) => add_for(context, member, sender, key, expires, value)?,
         (None, None) => {}
     }
     Ok(())
@@ -364,16 +376,16 @@ mod tests {
         let context = &mut ExecutionContext::new(&mut state, Arc::new(registry), Time(1));
         let keys = colliding_keys();
         let (&last, fitting) = keys.split_last().unwrap();
-        assert!(fitting.iter().all(|&key| add(context, MemberId(0), key, Time(2), key).is_ok()));
+        assert!(fitting.iter().all(|&key| add_for(context, MemberId(0), None, key, Time(2), key).is_ok()));
         assert!(matches!(
-            add(context, MemberId(0), last, NEVER, ()),
+            add_for(context, MemberId(0), None, last, NEVER, ()),
             Err(Failure::Refused(Refusal::TooMany))
         ));
         assert!(
             fitting.iter().all(|&key| get::<Key>(context, MemberId(0), key).unwrap().unwrap().value == key)
         );
-        assert!(add(context, MemberId(1), last, NEVER, ()).is_ok());
+        assert!(add_for(context, MemberId(1), None, last, NEVER, ()).is_ok());
         context.time = Time(2);
-        assert!(add(context, MemberId(0), last, NEVER, ()).is_ok());
+        assert!(add_for(context, MemberId(0), None, last, NEVER, ()).is_ok());
     }
 }

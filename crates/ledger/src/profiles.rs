@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::KEPT_REVOCATIONS;
-use epochal_protocol::notes::PROFILE_RECORDS;
+use epochal_protocol::notes::{OPERATOR_TABLE, PROFILE_RECORDS};
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{
     ClientId, Domain, EncryptionKey, Hash, ListedCredential, MemberId, MemberListing, Overseer, PublicKey,
@@ -52,11 +52,13 @@ pub struct Profile {
     digest: Hash,
     listing: MemberListing,
     pub credentials: Vec<ListedCredential>,
-    /// For each table of [notes](crate::notes), the addresses of its segments.
-    pub notes: [Vec<u64>; 4],
+    /// For each table of [notes](crate::notes) but the operator's, the addresses of its segments.
+    notes: [Vec<u64>; 4],
     pub revocations: Revocations,
     /// The [cosigner](crate::epoch::cosigners) of each of its node keys. It is empty before protocol version 4.
     pub cosigners: BTreeMap<PublicKey, PublicKey>,
+    /// The segments of the operator's table. It has none before protocol version 5.
+    operator_notes: Vec<u64>,
 }
 
 /// The keys of the credentials that a member has revoked, so that a node whose config lists one need not have seen that happen.
@@ -96,6 +98,7 @@ impl Default for Profile {
             notes: Default::default(),
             revocations: Revocations::default(),
             cosigners: BTreeMap::new(),
+            operator_notes: Vec::new(),
         }
     }
 }
@@ -108,6 +111,15 @@ impl Profile {
             (address..address + count.min(KEPT_REVOCATIONS)).map(|at| records.record(at).map(PublicKey));
         profile.revocations.keys = Arc::new(keys.collect::<Result<_, _>>()?);
         Ok(Arc::new(profile))
+    }
+
+    /// The addresses of the segments of a table of notes.
+    pub fn segments(&self, table: usize) -> &[u64] {
+        if table == OPERATOR_TABLE { &self.operator_notes } else { &self.notes[table] }
+    }
+
+    pub fn add_segment(&mut self, table: usize, base: u64) {
+        if table == OPERATOR_TABLE { &mut self.operator_notes } else { &mut self.notes[table] }.push(base);
     }
 
     pub fn listing(&self) -> &MemberListing {
@@ -218,6 +230,7 @@ mod tests {
                 credentials,
                 cosigners,
                 notes: [(); 4].map(|()| vec![0; 9]),
+                operator_notes: vec![0; 7],
                 ..Profile::default()
             },
             PROFILE_RECORDS,

@@ -21,8 +21,12 @@ pub const PROFILE_RECORDS: u64 = 768;
 pub const SLOT_RECORDS: u64 = 2;
 /// The slots that a key may take in each segment.
 pub const BUCKET_SLOTS: u64 = 16;
-/// The number of the table of allowances and approval rules.
-pub const LIMITS_TABLE: usize = 1;
+/// The number of the table of the allowances that clients grant. Before protocol version 5, the operator's notes went there too.
+pub const ALLOWANCES_TABLE: usize = 1;
+/// The number of the table of the approval rules, caps and allowances that the operator sets. No client can take a slot in it.
+pub const OPERATOR_TABLE: usize = 4;
+/// The tables in which an allowance or an approval rule may be. It is in one at most.
+pub const LIMITS_TABLES: [usize; 2] = [ALLOWANCES_TABLE, OPERATOR_TABLE];
 /// The number of the table of queued payments, which also has the approvals of protocol version 2.
 pub const WAITING_TABLE: usize = 2;
 
@@ -185,6 +189,8 @@ pub struct ProfilePrefix {
     notes: [Vec<u64>; 4],
     revocations: u64,
     first_revocation: u64,
+    _cosigners: Vec<[u8; 64]>,
+    operator_notes: Vec<u64>,
 }
 
 impl ProfilePrefix {
@@ -198,6 +204,7 @@ impl ProfilePrefix {
         let segment = |(nth, &base): (usize, &u64)| {
             base..base.saturating_add(buckets_in(nth) * BUCKET_SLOTS * SLOT_RECORDS)
         };
-        self.notes[table].iter().enumerate().map(segment).collect()
+        let bases = if table == OPERATOR_TABLE { &self.operator_notes } else { &self.notes[table] };
+        bases.iter().enumerate().map(segment).collect()
     }
 }

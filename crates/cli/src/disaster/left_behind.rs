@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use epochal_ledger::Ledger;
-use epochal_protocol::notes::{Allowance, Guard, Key, LIMITS_TABLE, Queued, WAITING_TABLE};
+use epochal_protocol::notes::{Allowance, Guard, Key, LIMITS_TABLES, Queued, WAITING_TABLE};
 use epochal_protocol::{AccountId, ClientId, Freeze};
 use serde_json::json;
 
@@ -39,7 +39,7 @@ impl LeftBehind {
         let listings = snapshot
             .members()
             .into_iter()
-            .map(|it| json!({ "old_member": it.id, "listing": snapshot.listing(it.id) }));
+            .map(|it| json!({ "old_member": it.id, "removed": ledger.removed().contains(&it.id), "listing": snapshot.listing(it.id) }));
         let directory = json!({ "overseer": ledger.overseer(), "scheme": ledger.scheme(), "members": Vec::from_iter(listings) });
         table("old-directory.json", "", vec![format!("{directory:#}")])?;
         Ok(Self {
@@ -67,7 +67,7 @@ impl LeftBehind {
 
 fn queued(ledger: &mut Ledger) -> Result<Vec<String>> {
     let select = |key| if let Key::Queued(position) = key { Some(position) } else { None };
-    let mut queued = ledger.notes::<_, Queued>(WAITING_TABLE, select)?;
+    let mut queued = ledger.notes::<_, Queued>(&[WAITING_TABLE], select)?;
     queued.sort_by_key(|(position, ..)| *position);
     Ok(Vec::from_iter(
         queued.iter().map(|(position, expires, it)| {
@@ -79,7 +79,7 @@ fn queued(ledger: &mut Ledger) -> Result<Vec<String>> {
 fn approval_rules(ledger: &mut Ledger) -> Result<Vec<String>> {
     let select = |key| if let Key::ApprovalRule(account) = key { Some(account) } else { None };
     let mut rows = Vec::new();
-    for (account, _, Guard { rule, .. }) in ledger.notes(LIMITS_TABLE, select)? {
+    for (account, _, Guard { rule, .. }) in ledger.notes(&LIMITS_TABLES, select)? {
         rows.push(format!("{account},{},{}", rule.approver, amount(ledger, account, rule.above)?));
     }
     Ok(rows)
@@ -88,7 +88,7 @@ fn approval_rules(ledger: &mut Ledger) -> Result<Vec<String>> {
 fn allowances(ledger: &mut Ledger) -> Result<Vec<String>> {
     let select = |key| if let Key::Allowance(account, client) = key { Some((account, client)) } else { None };
     let mut rows = Vec::new();
-    for ((account, client), _, Allowance { caps, .. }) in ledger.notes(LIMITS_TABLE, select)? {
+    for ((account, client), _, Allowance { caps, .. }) in ledger.notes(&LIMITS_TABLES, select)? {
         let Some(caps) = caps else { continue };
         let [each, daily] = [caps.per_payment, caps.per_day].map(|cap| amount(ledger, account, cap));
         rows.push(format!("{account},{client},{},{}", each?, daily?));

@@ -147,6 +147,25 @@ fn a_frozen_members_client_can_do_nothing_in_the_new_network() {
 }
 
 #[test]
+fn a_removed_member_cannot_be_paid_in_the_new_network() {
+    let new = refounded(|old| {
+        let key = old.keygen("operator-3");
+        let node_key = old.keygen_for("gone", &format!("applicant:{key}"));
+        old.resolve(&format!(
+            "admit --name gone --address 127.0.0.1:1 --operator-key {key} --node-key {node_key}"
+        ));
+        old.as_operator(3, &format!("member register-client {}", old.keygen("removed")));
+        assert_eq!(old.json("account open EUR --as 2 --key removed.key")["outcome"]["created"], 6);
+        old.resolve("remove 3");
+    });
+    let (status, _, said) = run(new.path(), "transfer --from 0 --to 6 --amount 1.00");
+    assert!(status != 0 && new.json("balance 6")["balance"] == 0, "{said}");
+    assert_eq!(first_row(&new, "freezes.csv"), "6,no,credits");
+    let directory = fs::read(new.path().join("export/old-directory.json")).unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&directory).unwrap()["members"][3]["removed"], true);
+}
+
+#[test]
 fn an_account_that_needed_approval_pays_nothing_alone_in_the_new_network() {
     let rule = "limit require-approval 0 --approver 1 --above 10.00 --as 0 --key operator-0.key";
     let new = refounded(|old| _ = old.succeeds(rule));

@@ -81,9 +81,9 @@ pub fn allow_as_operator(
 ) -> Verdict {
     let account = read_members(context, member, id)?;
     if client != account.owner || context.registry.header.version < SCHEME_FROM_VERSION {
-        return spending::set_allowance(context, account.owner, id, client, caps);
+        return spending::set_allowance(context, None, account.owner, id, client, caps);
     }
-    spending::set_caps(context, member, id, client, caps)?;
+    spending::set_caps(context, member, None, id, client, caps)?;
     write(context, id, Account { is_capped: caps.is_some(), ..account })?;
     Ok(Outcome::Done)
 }

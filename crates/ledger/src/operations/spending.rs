@@ -157,9 +157,10 @@ pub fn refund(context: &mut ExecutionContext, charge: Charge, transfer: &Transfe
     Ok(())
 }
 
-/// Sets an allowance on an account of `owner`'s. The caller has checked that the sender may.
+/// Sets an allowance on an account of `owner`'s. The caller has checked that the `sender` may, which is the operator unless it is named.
 pub fn set_allowance(
     context: &mut ExecutionContext,
+    sender: Option<ClientId>,
     owner: ClientId,
     account: AccountId,
     client: ClientId,
@@ -167,13 +168,14 @@ pub fn set_allowance(
 ) -> Verdict {
     let member = clients::member(context, owner)?;
     require(client != owner && clients::member(context, client)? == member, Refusal::UnknownClient)?;
-    set_caps(context, member, account, client, caps).map(|()| Outcome::Done)
+    set_caps(context, member, sender, account, client, caps).map(|()| Outcome::Done)
 }
 
 /// Notes a client's caps on one of the member's accounts. The count of an allowance that is revoked lasts until its day has ended.
 pub fn set_caps(
     context: &mut ExecutionContext,
     member: MemberId,
+    sender: Option<ClientId>,
     account: AccountId,
     client: ClientId,
     caps: Option<Caps>,
@@ -186,7 +188,7 @@ pub fn set_caps(
         Some(_) => Some((NEVER, Allowance { caps, ..old.unwrap_or_default() })),
         None => old.map(|old| (kept_until, Allowance { caps, ..old })),
     };
-    notes::set(context, member, key, new)
+    notes::set(context, member, sender, key, new)
 }
 
 pub fn set_treasury(context: &mut ExecutionContext, member: MemberId, client: Option<ClientId>) -> Verdict {
@@ -208,7 +210,13 @@ pub fn set_rule(
     if let Some(rule) = rule {
         require(clients::member(context, rule.approver)? == member, Refusal::UnknownClient)?;
     }
-    notes::set(context, member, Key::ApprovalRule(account), rule.map(|rule| (NEVER, Guard { rule, since })))
+    notes::set(
+        context,
+        member,
+        None,
+        Key::ApprovalRule(account),
+        rule.map(|rule| (NEVER, Guard { rule, since })),
+    )
 }
 
 pub fn approve(

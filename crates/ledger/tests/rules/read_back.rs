@@ -30,7 +30,8 @@ fn allowances(net: &mut Net) -> Vec<(u32, u64)> {
     let header: HeaderPrefix = notes::gather(&read(net, 0..DIRECTORY_RECORD)).unwrap();
     assert_eq!(header.cutoff, header.business_days(Vec::new()).day_of(net.now).period.end);
     let profile: ProfilePrefix = notes::gather(&read(net, header.profile_of(MemberId(0)).unwrap())).unwrap();
-    let addresses = profile.segments(notes::LIMITS_TABLE).into_iter().flatten().step_by(128);
+    let addresses =
+        notes::LIMITS_TABLES.into_iter().flat_map(|table| profile.segments(table)).flatten().step_by(128);
     let table = Vec::from_iter(addresses.flat_map(|from| read(net, from..from + 128)));
     let select = |key, _| if let Key::Allowance(_, client) = key { Some(client.0) } else { None };
     let found = notes::find::<_, notes::Allowance>(&table, net.now, select).unwrap();

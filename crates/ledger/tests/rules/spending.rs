@@ -207,3 +207,80 @@ fn replacing_or_revoking_a_stolen_approvers_key_ends_what_it_has_approved() {
         net.refuses(client(0), pay(0, 1, 101), NotApproved);
     }
 }
+
+/// Client 0 grants allowances on empty accounts of its own, until it has all that it can get of each bucket that `target` may use.
+/// Returns how many it got.
+fn crowd_out(net: &mut Net, target: notes::Key) -> usize {
+    let hash = |key: &notes::Key| u64::from_le_bytes(Domain::NOTE.digest(key).0.as_chunks().0[0]);
+    let pairs = (12..2012).flat_map(|account| (CLERK..CLERK + 250).map(move |client| (account, client)));
+    let distance = |&(account, client): &(u64, u32)| {
+        hash(&notes::Key::Allowance(AccountId(account), ClientId(client))) ^ hash(&target)
+    };
+    let mut near = Vec::from_iter(pairs.map(|pair| (distance(&pair).trailing_zeros(), pair)));
+    near.sort_unstable();
+    let mut chosen = Vec::new();
+    for segment in (0..7).rev() {
+        chosen.extend(near.split_off(near.len() - notes::BUCKET_SLOTS as usize).into_iter().map(
+            |(bits, pair)| {
+                assert!(bits >= notes::buckets_in(segment).ilog2(), "too few keys collide");
+                pair
+            },
+        ));
+    }
+    let is_granted = |&(account, to): &(u64, u32)| net.send(client(0), allow(account, to, 0, 0)).is_done();
+    chosen.into_iter().rev().filter(is_granted).count()
+}
+
+/// Client 0 has 2,000 more accounts from 12 on, and member 0 has 250 more clients, of which the first owns account 2012.
+fn crowded_bank(version: u32) -> Net {
+    let mut genesis = epochal_ledger::Genesis { version, ..genesis(&[10; 4]) };
+    let clerk = |id| epochal_ledger::GenesisClient { member: MemberId(0), key: key(client(id)).public() };
+    genesis.clients.extend((CLERK..CLERK + 250).map(clerk));
+    let (opened, like) = (genesis.accounts.iter().map(|run| run.count).sum::<u64>(), genesis.accounts[0]);
+    let run = |count, owner| epochal_ledger::AccountRun {
+        count,
+        balance: 0,
+        first_owner: ClientId(owner),
+        owners: 1,
+        ..like
+    };
+    genesis.accounts.extend([run(2012 - opened, 0), run(1, CLERK)]);
+    Net::founded(&genesis)
+}
+
+#[test]
+fn no_client_can_take_the_room_for_its_operators_rules_even_before_the_move_to_version_5() {
+    for (key, operation, refusal) in [
+        (notes::Key::ApprovalRule(AccountId(0)), require_approval(0, APPROVER, 1), NotApproved),
+        (notes::Key::Allowance(AccountId(0), ClientId(0)), allow(0, 0, 1, 1), AbovePaymentCap),
+    ] {
+        let mut net = crowded_bank(4);
+        assert_eq!(crowd_out(&mut net, key), 112);
+        assert!(!net.send(operator(0), operation.clone()).is_done());
+        net.upgrade();
+        net.does(operator(0), operation);
+        net.refuses(client(0), pay(0, 1, 2), refusal);
+    }
+}
+
+#[test]
+fn a_clients_allowances_leave_room_for_another_clients() {
+    for (version, taken, outcome) in [(4, 112, Outcome::Refused(TooMany)), (5, 104, Outcome::Done)] {
+        let mut net = crowded_bank(version);
+        assert_eq!(crowd_out(&mut net, notes::Key::Allowance(AccountId(2012), ClientId(APPROVER))), taken);
+        assert_eq!(net.send(client(CLERK), allow(2012, APPROVER, 1, 1)), outcome);
+    }
+}
+
+#[test]
+fn what_the_operator_set_under_version_4_holds_after_the_move_and_can_be_changed() {
+    let mut net = crowded_bank(4);
+    net.does(operator(0), allow(0, CLERK, 5, 100));
+    net.does(operator(0), require_approval(0, APPROVER, 3));
+    net.upgrade();
+    net.refuses(client(CLERK), pay(0, 1, 4), NotApproved);
+    net.does(operator(0), require_approval(0, APPROVER, 9));
+    net.does(client(CLERK), pay(0, 1, 4));
+    net.does(client(0), REVOKE);
+    net.refuses(client(CLERK), pay(0, 1, 1), NotOwner);
+}
