@@ -24,7 +24,7 @@ These changed and needed nothing. New fields of the ledger's header and of a hol
 ## Options
 
 - **Leave the rule of voting ungated.** The old rule is a special case of the new one, so the proof of safety covers a mixed committee. It would have saved about forty lines. But a release promises to change no rule, so the old rule and its objection `MissedBlocks` are back for version 4.
-- **Keep all of the old pacemaker for version 4.** No other node can tell when a node chooses to object, so that is policy and no rule. Under version 4 a node now behaves as it does in a committee of over 256 seats, which has no complaints either: it times out alone, and objects once its patience is spent. So a lone objection comes up to a second later than with 0.4.0.
+- **Only switch the complaints off for version 4.** That was the first attempt. A node then behaved as in a committee of over 256 seats, and objected only once its patience was spent. The simulator showed a censor holding a transfer for 1.32 s, where 0.4.0 had passed a limit of 1.3 s. So under version 4 a node objects at once, as it did.
 - **Keep wire 8.** Only 0.4.0 must upgrade one bank at a time, so it went.
 
 ## How it is known
@@ -34,4 +34,4 @@ These changed and needed nothing. New fields of the ledger's header and of a hol
 - The real programs of 0.4.0 made `release-0.4.0.tar.xz`, which `gateway::last_release` opens.
 - `release/upgrade` passed from 2f0f3bd6. Without `--banks`, the longest gap between receipts was 331 ms at 2,000 transfers a second, on four busy cores and with a new binary that was not a release build. With `--banks`, 10,382 keys each paid once, and the longest pause was 2.0 s. It now also has a removed member, and a key file that the old release began.
 
-The simulator runs only the newest version, so consensus under version 4 is covered by the rehearsals and by the rules' own tests, and not by simulated faults.
+A simulated network can now begin under version 4, and three scenarios do. All of `staying` was also run that way once. Two failed, each because a lone node objected, which is what version 5 ends. Random seeds under version 4 all passed. The simulator cannot mix releases, so only the rehearsals cover that.

@@ -44,6 +44,8 @@ pub struct Plan {
     pub recovery_seconds: u64,
     /// The least time between closes that validators ask for because they have lost their keys.
     pub rekey_seconds: u64,
+    /// The protocol version with which the network begins.
+    pub protocol_version: u32,
     /// How long a leader stays while nobody objects. With zero, leaders rotate.
     pub term_seconds: u32,
     /// Every replica's timers and limits.
@@ -89,6 +91,7 @@ impl Plan {
             day_seconds: 86_400,
             recovery_seconds: 86_400,
             rekey_seconds: 86_400,
+            protocol_version: epochal_protocol::VERSION,
             term_seconds: scripted_term(),
             tuning: Tuning {
                 timeout_ms: 150,
@@ -131,6 +134,7 @@ impl Plan {
             day_seconds: 86_400,
             recovery_seconds: 86_400,
             rekey_seconds: 86_400,
+            protocol_version: epochal_protocol::VERSION,
             term_seconds: Rng::new(seed, "term").one_of([0, 1, DEFAULT_TERM_SECONDS, DEFAULT_TERM_SECONDS]),
             tuning: Tuning {
                 timeout_ms,

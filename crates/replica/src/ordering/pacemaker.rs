@@ -228,6 +228,16 @@ impl Pacemaker {
         let is_quorum_saturated = view_timer.complaints.is_quorum_saturated(cx);
         let found = watch.poll(cx, Seen { lag, is_quorum_saturated, ..seen }, allowed, out);
         let is_left_out = has_timed_out && view_timer.poll_left_out(cx, timing, out);
+        // A node that cannot keep up would only time out again in the next view.
+        let could_vote = seen.is_ready && seen.lag < allowed.committing;
+        // Under protocol version 4 nobody could second a complaint, so each node objects at once.
+        if !cx.full_term.is_zero() && !cx.has_complaints() {
+            if has_timed_out {
+                return found.or(could_vote.then_some(Grievance::TimedOut)).filter(|_| is_left_out);
+            }
+            let found = found.or((seen.is_barred && could_vote).then_some(Grievance::MissedBlocks));
+            return found.or(view_timer.poll_outstayed(cx, timing, out).then_some(Grievance::TermOver));
+        }
         let is_stalled = view_timer.take_stall(cx, timing, out);
         let stall = is_stalled.then_some(Grievance::Silence);
         let fault = found.filter(|found| !found.is_seen_by_all()).or(stall).or(found);
@@ -253,16 +263,11 @@ impl Pacemaker {
         if is_lasting && view_timer.is_seconded(cx) {
             return found;
         }
-        // A node that cannot keep up would only time out again in the next view.
-        let could_vote = seen.is_ready && seen.lag < allowed.committing;
         // In a large committee only the leader hears every timeout.
         let has_word =
             could_vote && if has_timed_out { is_left_out } else { cx.is_large() && cx.leads(view) };
         if has_word && view_timer.misses_many(cx) {
             return Some(Grievance::TimedOut);
-        }
-        if seen.is_barred && could_vote && !has_timed_out {
-            return Some(Grievance::MissedBlocks);
         }
         view_timer.poll_outstayed(cx, timing, out).then_some(Grievance::TermOver)
     }

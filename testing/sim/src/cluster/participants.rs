@@ -157,7 +157,7 @@ impl Participants {
         Genesis {
             name: "simulated".into(),
             time: START_TIME,
-            version: epochal_protocol::VERSION,
+            version: plan.protocol_version,
             tags: None,
             predecessor: None,
             term_seconds: Some(plan.term_seconds),

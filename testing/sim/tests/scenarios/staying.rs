@@ -107,8 +107,17 @@ fn liars_that_second_an_objection_behind_the_leaders_back_fail_no_view() -> Verd
 
 #[test]
 fn a_leader_that_serves_badly_and_will_not_step_down_holds_a_transfer_only_briefly() -> Verdict {
+    oust_leaders_that_serve_badly(epochal_protocol::VERSION)
+}
+
+#[test]
+fn under_protocol_version_4_too_a_leader_that_serves_badly_holds_a_transfer_only_briefly() -> Verdict {
+    oust_leaders_that_serve_badly(4)
+}
+
+fn oust_leaders_that_serve_badly(version: u32) -> Verdict {
     for attacks in [&[Attack::Censor, Attack::Object][..], &[Attack::SlowCommit], &[Attack::Slow]] {
-        let mut world = calm(7, |_| ())?;
+        let mut world = calm(7, |plan| plan.protocol_version = version)?;
         let [liar, victim, _] = cast(&world);
         world.attack(liar, attacks);
         let waited = time_to_settle(&mut world, victim)?;
@@ -400,6 +409,34 @@ fn a_validator_that_was_down_for_a_while_votes_again_within_a_second() -> Verdic
     world.run_for(seconds(1))?;
     assert_eq!(world.coverage.count("TimedOut"), timeouts);
     assert_is_voting(&mut world, restarted)
+}
+
+/// No justify lets it leave the branch of its last vote, so it asks for another view.
+#[test]
+fn under_protocol_version_4_a_validator_that_has_missed_blocks_gets_a_view_in_which_it_can_vote() -> Verdict {
+    let mut world = calm(4, |plan| plan.protocol_version = 4)?;
+    let [leads, _, restarted] = cast(&world);
+    let (view, timeouts) = (status(&world, leads).view, world.coverage.count("TimedOut"));
+    world.crash(restarted, Crash::Kill);
+    world.run_for(seconds(5))?;
+    world.start(restarted)?;
+    world.run_for(seconds(1))?;
+    assert_eq!((status(&world, leads).view, world.coverage.count("TimedOut")), (view.next(), timeouts));
+    assert_is_voting(&mut world, restarted)
+}
+
+/// The tree has dropped the block of its last vote, and it remembers that this block was committed.
+#[test]
+fn under_protocol_version_4_a_validator_that_has_followed_every_block_needs_no_other_view() -> Verdict {
+    let mut world = calm(4, |plan| (plan.protocol_version, plan.load) = (4, Some(ms(20))))?;
+    let [leads, _, mute] = cast(&world);
+    let view = status(&world, leads).view;
+    world.stop_cosigner(mute, Crash::Kill);
+    world.run_for(seconds(5))?;
+    world.start_cosigner(mute);
+    world.run_for(seconds(2))?;
+    assert_eq!(status(&world, leads).view, view);
+    assert_is_voting(&mut world, mute)
 }
 
 /// It has followed every block meanwhile, although its tree has long since dropped the one that it last voted for.
