@@ -55,6 +55,7 @@ mod mempool;
 mod ordering;
 mod peers;
 mod queries;
+mod record_checks;
 mod sync;
 mod trust;
 

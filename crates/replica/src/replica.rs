@@ -36,6 +36,7 @@ use crate::peers::{
     Budgets, PING_PERIOD, Participation, Peers, Prober, Reach, StandIns, Suspicion, Sweep, Turn,
 };
 use crate::queries::{Balances, EpochGate, GateKeeper, Inquiry, ReadIndex, Reads, Trail};
+use crate::record_checks::RecordChecks;
 use crate::streams::TrafficClass;
 use crate::sync::{CatchUp, Readiness, ReplayEnd, Serving, Startup};
 use crate::trust::{self, TrustKeeper};
@@ -100,6 +101,7 @@ pub struct Replica {
 
     // Links.
     cosigner: CosignerLink,
+    record_checks: RecordChecks,
     budgets: Budgets,
     stand_ins: StandIns,
     prober: Prober,
@@ -165,6 +167,7 @@ impl Replica {
             reads: Reads::default(),
             balances: Balances::default(),
             cosigner: CosignerLink::default(),
+            record_checks: RecordChecks::default(),
             budgets: Budgets::default(),
             stand_ins: StandIns::default(),
             prober: Prober::default(),
@@ -215,7 +218,7 @@ impl Replica {
             self.on_fatal(fatal);
         }
         if !self.has_halted() {
-            self.startup.check_for_owed(&mut self.safety, &mut self.out);
+            self.record_checks.poll(&mut self.safety, &mut self.out);
             self.cosigner.poll(now, &mut self.safety, &mut self.out);
         }
         let mut actions = self.out.take_actions();
@@ -445,6 +448,8 @@ impl Replica {
         if self.cx.full_term.is_zero() || self.epoch.is_closing() {
             return;
         }
+        let replay = self.catch_up.replayed_until().zip(self.catch_up.executor_mut());
+        let missing = replay.and_then(|(until, it)| self.requests.poll_missing(until, it, &mut self.out));
         // What misses the close waits for the next epoch, whatever the leader does.
         let (executor, is_open) = (self.catch_up.executor(), !self.is_closed());
         let service = Service {
@@ -452,6 +457,7 @@ impl Replica {
             has_ledger: executor.is_some(),
             is_executing: executor.is_some_and(ExecutorHandle::is_at_work),
             lag: self.catch_up.lag(self.cx.now),
+            missing: missing.filter(|_| is_open),
             with_leader: self.requests.with_leader().filter(|_| is_open),
             first_listed: self.requests.first_listed().filter(|_| is_open),
             has_own_overdue: is_open && !self.epoch.overdue(&self.cx).is_empty(),
@@ -901,10 +907,11 @@ impl Replica {
         if is_warm && !self.epoch.is_closing() {
             self.startup.on_caught_up_to(committed);
         }
-        // The others may have lost a timeout that was signed before the start.
-        if self.startup.poll_quorum(&self.cx, &self.safety, &self.peers, &mut self.out)
-            && self.safety.has_timed_out()
-        {
+        // The others may have lost a timeout that was signed before the start. And until the view's timer knows of it, the
+        // node neither votes nor asks for a view in which it could. Its cosigner may come later than the quorum's reports.
+        let has_quorum = self.startup.poll_quorum(&self.cx, &self.safety, &self.peers, &mut self.out);
+        let is_untold = self.readiness() != Readiness::Asking && !self.pacemaker.has_timed_out();
+        if self.safety.has_timed_out() && (has_quorum || (is_untold && self.can_sign())) {
             self.time_out();
         }
         if self.startup.on_committed(committed) {

@@ -26,6 +26,7 @@ mod restart;
 mod roll_call;
 mod seating;
 mod stamps;
+mod stand_in;
 mod summons;
 mod trust;
 mod unbonding;
@@ -44,6 +45,7 @@ fn main() -> ExitCode {
     check_seating(&mut cases);
     check_gains(&mut cases);
     check_node_keys(&mut cases);
+    check_stand_in(&mut cases);
     check_endorsing(&mut cases);
     check_keys(&mut cases);
     check_block_time(&mut cases);
@@ -114,6 +116,18 @@ fn check_seating(cases: &mut Cases) {
         (RekeyingAgesLeaves, HASTY),
     ] {
         cases.check(&format!("seating/{flaw:?}"), Seating(Some(flaw), 0), Some(failure));
+    }
+}
+
+fn check_stand_in(cases: &mut Cases) {
+    use stand_in::{Flaw::*, NEVER_NAMED, StandIn, TAKEN_UNSEEN};
+    cases.check("stand_in", StandIn(None), None);
+    for (flaw, failure) in [
+        (WaitsForTheCommit, STALL),
+        (ProposalNeedsNoProof, TAKEN_UNSEEN),
+        (ProofNeedsNoProposal, NEVER_NAMED),
+    ] {
+        cases.check(&format!("stand_in/{flaw:?}"), StandIn(Some(flaw)), Some(failure));
     }
 }
 

@@ -4,13 +4,14 @@
 //! been sent always form one branch that starts at the committed ledger, and the results that have come are a prefix of
 //! it. The replica decides each commit and roll-back here, at once, and the executor follows.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_ledger::{Contact, Damage, Directory, DirectoryUpdate, Execution, Flush, Ledger, Snapshot};
 use epochal_protocol::{
-    Block, BlockId, BlockRef, Checkpoint, CommitProof, Content, Entry, Height, LedgerHead, Position, Qc, Time,
+    Block, BlockId, BlockRef, Checkpoint, CommitProof, Content, Entry, Height, LedgerHead, Position,
+    PublicKey, Qc, Time,
 };
 
 use super::command::{Command, Fatal, Query};
@@ -170,15 +171,19 @@ impl ExecutorHandle {
             .any(|(at, _)| *at == block)
     }
 
-    /// The seats' next node keys that only speculative blocks name, as observers.
-    ///
-    /// A leader may commit such a block, and restart with the key before anyone else has the certificate. Then it must be able
-    /// to bring that. It speaks for its seat only once the block is committed here.
-    pub fn proposed_node_keys(&self, cx: &Context) -> Vec<Contact> {
-        let newest = self.directory.newest();
-        let [proposed, known] = [newest, self.committed()].map(|it| it.waiting_node_keys(&cx.committee));
-        let is_new = |key| proposed.contains_key(&key) && !known.contains_key(&key);
-        let contacts = newest.contacts().into_iter().filter(|contact| is_new(contact.node_key));
+    /// The seats' next node keys that only speculative blocks name, each with the key of its seat.
+    pub fn proposed_node_keys(&self, cx: &Context) -> BTreeMap<PublicKey, PublicKey> {
+        let [mut proposed, known] =
+            [self.directory.newest(), self.committed()].map(|it| it.waiting_node_keys(&cx.committee));
+        proposed.retain(|key, _| !known.contains_key(key));
+        proposed
+    }
+
+    /// The nodes with those keys, as observers. One may bring the certificate of the block that names it, or the vote that it lacks.
+    pub fn proposed_contacts(&self, cx: &Context) -> Vec<Contact> {
+        let proposed = self.proposed_node_keys(cx);
+        let contacts = self.directory.newest().contacts().into_iter();
+        let contacts = contacts.filter(|contact| proposed.contains_key(&contact.node_key));
         contacts.map(|contact| Contact { address: None, observer: true, ..contact }).collect()
     }
 

@@ -32,6 +32,14 @@ const JOBS: RangeInclusive<usize> = 2..=16;
 /// slow processor, so the number can always grow. And all of them together are a sixth of a horizon's work.
 const PLACED_PER_JOB: usize = 6 * limits::CHECK_BATCH;
 
+/// The oldest of this node's requests that a replay has not come upon.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Missing {
+    pub id: RequestId,
+    /// It is in no block that was known to be committed by this time.
+    pub until: Time,
+}
+
 /// The local mempool.
 #[derive(Debug, Default)]
 pub(crate) struct Mempool {
@@ -47,6 +55,9 @@ pub(crate) struct Mempool {
     /// Whether the window kept anything back when requests were last forwarded.
     is_window_full: bool,
     next_review: Time,
+    /// What the last search during a replay found, and when the next is due.
+    missing: Option<Missing>,
+    next_search: Time,
     reviews_all: bool,
 }
 
@@ -258,6 +269,19 @@ impl Mempool {
         self.pool.fill_list(seen_until);
         let rate = if may_queue { self.rate_of_queue(now) } else { None };
         self.pool.review(seen_until, std::mem::take(&mut self.reviews_all), rate)
+    }
+
+    /// A replay lets no request go, so the ledger must say which it `lacks`. It has all that was committed `until` some time.
+    pub fn poll_missing(
+        &mut self,
+        until: Time,
+        lacks: impl FnMut(&Request) -> bool,
+        out: &mut Outbox,
+    ) -> Option<Missing> {
+        if out.poll_every(REVIEW_PERIOD, &mut self.next_search) {
+            self.missing = self.pool.oldest_missing(until, lacks).map(|id| Missing { id, until });
+        }
+        self.missing
     }
 
     /// The few requests that every validator should keep, since they are long overdue.

@@ -15,6 +15,7 @@ pub(crate) mod proposal_queue;
 mod requests;
 mod window;
 
+pub(crate) use admission::Missing;
 pub(crate) use forward::Forward;
 pub(crate) use forwarder::Leader;
 pub(crate) use proposal_queue::{BatchCheck, CheckedBatch};

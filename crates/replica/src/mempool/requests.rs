@@ -11,7 +11,7 @@ use epochal_protocol::{
     BlockId, CommitProof, Invalid, Payload, PublicKey, Request, RequestId, Sender, Time, Verified,
 };
 
-use super::admission::{Mempool, Waiting};
+use super::admission::{Mempool, Missing, Waiting};
 use super::forward::Forward;
 use super::forwarder::{Forwarder, Leader};
 use super::intake::Intake;
@@ -205,6 +205,23 @@ impl Requests {
             refusals.extend(self.mempool.remove(id).map(refuse));
         }
         refusals
+    }
+
+    /// What the leader has left out, by a ledger that is being replayed and has all that was committed `until` some time.
+    pub fn poll_missing(
+        &mut self,
+        until: Time,
+        executor: &mut ExecutorHandle,
+        out: &mut Outbox,
+    ) -> Option<Missing> {
+        if self.mempool.is_empty() {
+            return None;
+        }
+        let directory = executor.directory();
+        let lacks = |request: &Request| {
+            directory.is_used(request.id()) == Some(false) && directory.why_skipped(request).is_none()
+        };
+        self.mempool.poll_missing(until, lacks, out)
     }
 
     // ---- Forwarding: from the mempool to a leader ----

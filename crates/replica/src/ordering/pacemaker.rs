@@ -301,6 +301,11 @@ impl Pacemaker {
         &self.timing
     }
 
+    /// Whether this node has given up the present view since it started.
+    pub fn has_timed_out(&self) -> bool {
+        self.view_timer.has_timed_out()
+    }
+
     /// When the present view began.
     pub fn entered(&self) -> Time {
         self.view_timer.entered()

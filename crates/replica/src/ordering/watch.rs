@@ -18,7 +18,7 @@ use epochal_protocol::{Header, Height, RequestId, Time};
 
 use crate::Grievance;
 use crate::context::Context;
-use crate::mempool::{Placed, overdue};
+use crate::mempool::{Missing, Placed, overdue};
 use crate::outbox::Outbox;
 use crate::peers::PING_PERIOD;
 
@@ -38,6 +38,8 @@ const CONCESSION_LASTS: Duration = Duration::from_secs(20);
 const RELIEF: Duration = Duration::from_secs(2);
 /// How long a fault must last that no load explains, but that a lost message or a hiccup could.
 const PERSISTENCE: Duration = Duration::from_secs(1);
+/// How much of the log a replay must get through without the first request of our queue at the leader.
+const MISSING_FOR: Duration = Duration::from_millis(2500);
 /// A member is passed over if it gets less than one part in so many of its share of the blocks.
 const SHARE_PARTS: f64 = 3.0;
 
@@ -50,6 +52,7 @@ pub(crate) struct Service {
     pub is_executing: bool,
     /// How long the ledger trails the commits that it has heard of.
     pub lag: Duration,
+    pub missing: Option<Missing>,
     pub with_leader: Option<Time>,
     pub first_listed: Option<RequestId>,
     pub has_own_overdue: bool,
@@ -63,6 +66,8 @@ pub(crate) struct Seen {
     /// Whether its ledger follows the blocks, and how long after a proposal it may have executed one.
     pub is_ready: bool,
     pub lag: Duration,
+    /// While it replays the log, the oldest of its requests that it has not come upon.
+    pub missing: Option<Missing>,
     /// When its oldest request that is in no block first went to a leader, and the first on its overdue list.
     pub with_leader: Option<Time>,
     pub first_listed: Option<RequestId>,
@@ -129,6 +134,8 @@ struct OfView {
     batch: Option<(Time, Placed)>,
     /// The first request on our overdue list, and by when the leader has been sent it.
     listed: Option<(RequestId, Time)>,
+    /// The request that a replay now misses, as it was first found.
+    missing: Option<Missing>,
     /// The time of the latest block, and when we saw it.
     dated: Option<(Time, Time)>,
     backdated_since: Option<Time>,
@@ -314,7 +321,8 @@ impl Watch {
         self.view.has_failed |= places_late || commits_late;
         let judges = seen.is_ready && is_seated;
         let is_idling = judges && out.poll(self.committed.1.max(allowed.opened) + allowed.idling);
-        let is_passed_over = seen.is_ready && self.poll_passed_over(cx, seen, allowed, out);
+        let is_passed_over = self.is_missing_for_long(seen.missing, allowed)
+            || (seen.is_ready && self.poll_passed_over(cx, seen, allowed, out));
         (self.view.places_late, self.view.is_passed_over) = (places_late, is_passed_over);
         let faults = [
             (places_late, Grievance::LateRequests),
@@ -363,6 +371,15 @@ impl Watch {
         let own_since = seen.has_own_overdue.then_some(allowed.opened);
         let mut waits = [short_since, listed_since, own_since].into_iter().flatten();
         waits.any(|since| out.poll(since.max(allowed.opened) + PERSISTENCE + seen.lag))
+    }
+
+    /// The leader takes each member's requests in their order, and gives each member a share. So no load explains why one stays
+    /// the oldest. That is timed by the log which has been replayed, and so does not depend on how slow this node is.
+    fn is_missing_for_long(&mut self, missing: Option<Missing>, allowed: Allowed) -> bool {
+        let Some(now) = missing else { return false };
+        self.view.missing.take_if(|first| first.id != now.id);
+        let first = self.view.missing.get_or_insert(now);
+        first.until.max(allowed.opened) + MISSING_FOR <= now.until
     }
 
     fn is_backdated(&mut self, allowed: Duration) -> bool {

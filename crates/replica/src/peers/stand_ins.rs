@@ -7,10 +7,14 @@
 //!
 //! Such a peer needs no proof of the claim. Only the member's operator can name the key, and the next close gives that key the seat anyway.
 //! A second node, which lacks the voting key, makes no claim, and so counts towards no quorum.
+//!
+//! The commit of the block that names the key may need that vote too: a leader can give the receipt, and die with the only
+//! certificate. So a key that only a speculative block names stands in as well, if the seat's voting key has signed its claim.
+//! Without that proof, a thief of the operator's key could take the seat's link with a block that never reaches the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochal_protocol::PublicKey;
+use epochal_protocol::{Committee, PublicKey, StandIn};
 
 use crate::Action;
 
@@ -23,7 +27,13 @@ pub(crate) enum LinkChange {
 
 #[derive(Debug, Default)]
 pub(crate) struct StandIns {
-    /// Each node key that may stand in, and the key of its seat.
+    /// Each node key that the committed ledger names, and the key of its seat.
+    named: BTreeMap<PublicKey, PublicKey>,
+    /// The same for those that only speculative blocks name.
+    proposed: BTreeMap<PublicKey, PublicKey>,
+    /// Those of the latter whose claims the seats' voting keys have signed.
+    proven: BTreeSet<PublicKey>,
+    /// Each node key that may therefore stand in. A seat has one at most.
     allowed: BTreeMap<PublicKey, PublicKey>,
     /// The peers to which the shell has a link.
     linked: BTreeSet<PublicKey>,
@@ -56,17 +66,37 @@ impl StandIns {
         }
     }
 
-    /// The key of the seat for which the node with this key may stand in.
+    /// The key of the seat for which the node with this key may stand in, if it has the voting key.
     pub fn seat_key_for(&self, key: &PublicKey) -> Option<PublicKey> {
-        self.allowed.get(key).copied()
+        self.named.get(key).or(self.proposed.get(key)).copied()
     }
 
-    /// The ledger or the committee has changed.
-    pub fn allow(&mut self, allowed: BTreeMap<PublicKey, PublicKey>) -> Vec<LinkChange> {
-        if allowed == self.allowed {
+    /// The committed ledger or the committee has changed.
+    pub fn allow(&mut self, named: BTreeMap<PublicKey, PublicKey>) -> Vec<LinkChange> {
+        if named == self.named {
             return Vec::new();
         }
-        self.change(|stand_ins| stand_ins.allowed = allowed)
+        self.change(|stand_ins| stand_ins.named = named)
+    }
+
+    /// These are the keys that only speculative blocks name.
+    pub fn propose(&mut self, proposed: BTreeMap<PublicKey, PublicKey>) -> Vec<LinkChange> {
+        if proposed == self.proposed {
+            return Vec::new();
+        }
+        self.change(|stand_ins| {
+            stand_ins.proven.retain(|key| proposed.get(key) == stand_ins.proposed.get(key));
+            stand_ins.proposed = proposed;
+        })
+    }
+
+    /// Checks a peer's proof, if only a speculative block names its key. A stand-in repeats its claim, so none is kept for later.
+    pub fn on_proof(&mut self, committee: &Committee, peer: PublicKey, proof: &StandIn) -> Vec<LinkChange> {
+        let seat = self.proposed.get(&peer).and_then(|seat_key| committee.seat_of(seat_key));
+        if self.proven.contains(&peer) || seat != Some(proof.seat) || !proof.holds(committee, peer) {
+            return Vec::new();
+        }
+        self.change(|stand_ins| _ = stand_ins.proven.insert(peer))
     }
 
     /// A peer says that it stands in. The claim is kept until its link ends, since our ledger may lag behind its own.
@@ -100,8 +130,11 @@ impl StandIns {
         };
         let before = links(self);
         change(self);
-        self.standing =
-            self.claimants.iter().filter_map(|&peer| Some((self.seat_key_for(&peer)?, peer))).collect();
+        // A seat's later key takes the place of its earlier one.
+        let proven = self.proposed.iter().filter(|(key, _)| self.proven.contains(key));
+        let by_seat = BTreeMap::from_iter(self.named.iter().chain(proven).map(|(&key, &seat)| (seat, key)));
+        self.allowed = by_seat.iter().map(|(&seat, &key)| (key, seat)).collect();
+        self.standing = by_seat.into_iter().filter(|(_, key)| self.claimants.contains(key)).collect();
         let after = links(self);
         let down = before.difference(&after).map(|&(name, _)| LinkChange::Down(name));
         down.chain(after.difference(&before).map(|&(name, _)| LinkChange::Up(name))).collect()
@@ -111,8 +144,10 @@ impl StandIns {
 #[cfg(test)]
 mod tests {
     use super::LinkChange::*;
+    use epochal_protocol::SeatIndex;
+
     use super::*;
-    use crate::testing::node;
+    use crate::testing::{Fixture, node, voting_key};
 
     /// Both the old and the new key of a seat are connected.
     fn linked() -> (StandIns, PublicKey, PublicKey) {
@@ -146,5 +181,33 @@ mod tests {
         assert_eq!(stand_ins.name_of(new), Some(old));
         stand_ins.allow(BTreeMap::new());
         assert_eq!([old, new].map(|peer| stand_ins.name_of(peer)), [Some(old), Some(new)]);
+    }
+
+    #[test]
+    fn a_key_that_only_a_speculative_block_names_needs_the_signature_of_its_seats_voting_key() {
+        let committee = Fixture::with_stakes(&[1; 4]).cx.committee;
+        let (seat, earlier, new) = (node(1), node(8), node(9));
+        let proof = |seat, signer, key| StandIn::sign(&committee, SeatIndex(seat), &voting_key(signer), key);
+        let mut stand_ins = StandIns::default();
+        for key in [earlier, new] {
+            stand_ins.on_connected(key);
+            stand_ins.on_claim(key);
+        }
+        stand_ins.allow([(earlier, seat)].into());
+        assert_eq!(stand_ins.on_proof(&committee, new, &proof(1, 1, new)), [], "no block names it");
+
+        assert_eq!(stand_ins.propose([(new, seat)].into()), []);
+        for wrong in [proof(1, 2, new), proof(2, 2, new), proof(1, 1, earlier)] {
+            assert_eq!(stand_ins.on_proof(&committee, new, &wrong), []);
+        }
+        assert_eq!(stand_ins.peer_named(seat), earlier);
+
+        stand_ins.on_proof(&committee, new, &proof(1, 1, new));
+        assert_eq!([new, earlier].map(|key| stand_ins.name_of(key)), [Some(seat), Some(earlier)]);
+        assert_eq!(stand_ins.peer_named(seat), new);
+
+        // Its block commits, and the link stays up.
+        assert_eq!(stand_ins.allow([(new, seat)].into()), []);
+        assert_eq!(stand_ins.propose(BTreeMap::new()), []);
     }
 }

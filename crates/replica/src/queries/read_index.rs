@@ -3,6 +3,8 @@
 //! A block is final only once a quorum has recorded its QC. So among any quorum that is asked afterwards, an honest seat has that
 //! block or a descendant as its high QC. This node asks the seats for their high QCs, and answers once its ledger has every
 //! entry that those of a quorum could stand for. No clock bears on that, and a liar can only keep itself out of the quorum.
+//!
+//! A seat answers only after a [check of its record](crate::record_checks), since it may be an old copy. So does this node's own.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -83,27 +85,28 @@ impl ReadIndex {
         }
     }
 
-    /// Asks the seats, if calls wait for that. A round of an earlier epoch asked the wrong committee, so it begins again.
-    pub fn ask(&mut self, cx: &Context, own_high_qc: Rank, peers: &Peers, out: &mut Outbox) {
+    /// Asks the other seats, if calls wait for that, and returns the nonce with which to ask this node's own. A round of an
+    /// earlier epoch asked the wrong committee, so it begins again.
+    pub fn ask(&mut self, cx: &Context, peers: &Peers, out: &mut Outbox) -> Option<u64> {
         while let Some(outdated) = self.rounds.pop_front_if(|round| round.epoch != cx.epoch()) {
             self.waiting.extend(outdated.calls);
         }
         if self.waiting.is_empty() || !out.poll(self.next_round) {
-            return;
+            return None;
         }
         self.next_round = cx.now + GAP_PER_SEAT * cx.seats() as u32;
-        let mut round = Round {
-            nonce: out.secrets.random(),
+        let nonce = out.secrets.random();
+        self.rounds.push_back(Round {
+            nonce,
             epoch: cx.epoch(),
             give_up_at: cx.now + PATIENCE,
             calls: std::mem::take(&mut self.waiting),
             answered: BTreeSet::new(),
             ahead: Vec::new(),
             covered_stake: 0,
-        };
-        round.add(cx, cx.me, own_high_qc);
-        out.send_all(peers.connected_seats(cx), Message::AskHighQc(round.nonce));
-        self.rounds.push_back(round);
+        });
+        out.send_all(peers.connected_seats(cx), Message::AskHighQc(nonce));
+        Some(nonce)
     }
 
     /// The calls whose wait is over, each with whether the ledger now has all that was final when it came.
@@ -148,8 +151,9 @@ mod tests {
         f.connect_all();
         f.advance(4 * GAP_PER_SEAT);
         index.on_call(CallId(call));
-        index.ask(&f.cx, rank(1, 5), &f.peers, &mut f.out);
-        index.rounds.back().unwrap().nonce
+        let nonce = index.ask(&f.cx, &f.peers, &mut f.out).unwrap();
+        index.on_answer(&f.cx, f.cx.me, nonce, f.cx.epoch(), rank(1, 5));
+        nonce
     }
 
     #[test]

@@ -6,6 +6,7 @@ use epochal_storage::Unserved;
 use super::Replica;
 use crate::mempool::Refusal;
 use crate::queries::{Coverage, Gate, OpenCall, Routed, takes_requests};
+use crate::record_checks::Question;
 use crate::{Call, CallError, CallId, Message, Response, TurnStep};
 
 impl Replica {
@@ -131,8 +132,9 @@ impl Replica {
         if self.read_index.is_idle() {
             return;
         }
-        let high_qc = self.safety.high_qc().vote_data.rank();
-        self.read_index.ask(&self.cx, high_qc, &self.peers, &mut self.out);
+        if let Some(nonce) = self.read_index.ask(&self.cx, &self.peers, &mut self.out) {
+            self.on_ask_high_qc(self.cx.me, nonce);
+        }
         let (coverage, position) = (self.coverage(), self.catch_up.position());
         for (call_id, is_level) in self.read_index.take_ended(&self.cx, coverage, &mut self.out) {
             self.reply(
@@ -152,11 +154,19 @@ impl Replica {
         Some(Coverage { committed: executor.committed_height(&self.cx)?, idle_through })
     }
 
-    /// A node that has yet to recover may have lost the record of a higher QC.
+    /// Only a seat's answer counts, and only if no other copy of this node has signed since.
+    pub(super) fn on_ask_high_qc(&mut self, peer: PublicKey, nonce: u64) {
+        if self.cx.committee.seat_of(&self.cx.me).is_some() {
+            self.record_checks.owe(peer, Question::HighQc, nonce);
+        }
+    }
+
+    /// The cosigner has confirmed the record. But a node that has yet to recover may have lost the record of a higher QC.
     pub(super) fn tell_high_qc(&mut self, peer: PublicKey, nonce: u64) {
-        if self.is_ready() {
+        if self.is_ready() && !self.safety.may_be_a_copy() {
             let rank = self.safety.high_qc().vote_data.rank();
-            self.out.send(peer, Message::HighQc { nonce, epoch: self.cx.epoch(), rank });
+            let answer = Message::HighQc { nonce, epoch: self.cx.epoch(), rank };
+            if peer == self.cx.me { self.deliver_to_self(answer) } else { self.out.send(peer, answer) }
         }
     }
 

@@ -7,8 +7,10 @@ use epochal_protocol::{Invalid, LogPage, PublicKey};
 use epochal_storage::Unserved;
 
 use super::Replica;
+use crate::execution::ExecutorHandle;
 use crate::job::Finding;
 use crate::queries::OpenCall;
+use crate::record_checks::Question;
 use crate::sync::HistoryRequest;
 use crate::{
     Call, Command, Event, JobResult, Message, Query, Report, Requester, Response, StateSyncMessage,
@@ -185,7 +187,7 @@ impl Replica {
                 }
             }
             Message::Staying(attempt) => self.turn.on_staying(from, attempt),
-            Message::AskHighQc(nonce) => self.tell_high_qc(from, nonce),
+            Message::AskHighQc(nonce) => self.on_ask_high_qc(from, nonce),
             Message::HighQc { nonce, epoch, rank } => {
                 self.read_index.on_answer(&self.cx, from, nonce, epoch, rank)
             }
@@ -213,14 +215,14 @@ impl Replica {
             Message::Checkpoints(page) => self.on_checkpoints(from, page)?,
 
             // Peers, and where they stand.
-            Message::StandIn(_) => self.change_links(|stand_ins| stand_ins.on_claim(from)),
+            Message::StandIn(proof) => self.on_stand_in(from, &proof),
             Message::Ping(number, status) => {
                 self.out.send(from, Message::Pong(Some(number), self.peer_status()));
                 self.on_peer_status(from, status);
             }
             Message::Pong(number, status) => self.on_pong(from, number, status),
             Message::Challenge { nonce, .. } if self.cx.committee.seat_of(&self.cx.me).is_some() => {
-                self.startup.owe_report(from, nonce)
+                self.record_checks.owe(from, Question::Report, nonce)
             }
             Message::Challenge { nonce, .. } => self.serving.on_challenge(flow(), from, nonce),
             Message::Report { nonce, certificates, .. } => {
@@ -433,7 +435,10 @@ impl Replica {
                     self.pacemaker.on_placed(placed, skipped);
                     let is_closed = self.is_closed();
                     self.ordering.on_executed(at, ledger_head, is_closed);
-                    if governs && !self.proposed_node_keys().is_empty() {
+                    let names_key =
+                        |executor: &ExecutorHandle| !executor.proposed_node_keys(&self.cx).is_empty();
+                    if governs && self.catch_up.executor().is_some_and(names_key) {
+                        self.find_stand_ins();
                         self.choose_peers();
                     }
                 }

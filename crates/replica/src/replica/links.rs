@@ -1,6 +1,6 @@
 //! Links to peers: whom the node wants, by which name each goes, and the pings by which they learn where the others stand.
 
-use epochal_protocol::{PublicKey, Rank};
+use epochal_protocol::{PublicKey, Rank, StandIn};
 use rand::RngExt;
 
 use super::Replica;
@@ -51,6 +51,7 @@ impl Replica {
         self.budgets.set_members(self.cx.seats(), observers);
         let contacts = self.catch_up.executor().map(|executor| executor.committed().contacts());
         let mut contacts = contacts.unwrap_or_else(|| self.trust.leavers(&self.cx));
+        contacts.extend(self.catch_up.executor().into_iter().flat_map(|it| it.proposed_contacts(&self.cx)));
         // Nobody dials a waiting key, so two stand-ins would never meet.
         for contact in contacts.iter_mut().filter(|_| self.cx.stands_in()) {
             let seat_key = self.stand_ins.seat_key_for(&contact.node_key);
@@ -58,7 +59,6 @@ impl Replica {
                 contact.address = Some(self.cx.committee[seat].address.clone());
             }
         }
-        contacts.extend(self.proposed_node_keys());
         contacts.extend(self.trust.stand_ins(&self.cx));
         self.peers.choose(&self.cx, contacts, &mut self.out);
     }
@@ -67,8 +67,10 @@ impl Replica {
     /// for the rest of the epoch, so that no signature on its way to the disk finds the seat gone.
     pub(super) fn find_stand_ins(&mut self) {
         let ledger = self.catch_up.executor().map(ExecutorHandle::committed);
-        let allowed = ledger.map(|ledger| ledger.waiting_node_keys(&self.cx.committee)).unwrap_or_default();
-        self.change_links(|stand_ins| stand_ins.allow(allowed));
+        let named = ledger.map(|ledger| ledger.waiting_node_keys(&self.cx.committee)).unwrap_or_default();
+        let proposed = self.catch_up.executor().map(|it| it.proposed_node_keys(&self.cx)).unwrap_or_default();
+        self.change_links(|stand_ins| stand_ins.allow(named));
+        self.change_links(|stand_ins| stand_ins.propose(proposed));
         if let Some(seat_key) = self.stand_ins.seat_key_for(&self.cx.me)
             && let Some(seat) = self.cx.committee.seat_of(&seat_key)
             && self.safety.holds_key_of(self.cx.committee[seat].member)
@@ -76,6 +78,12 @@ impl Replica {
             self.go_by(seat_key);
             self.claim_seat(self.peers.connected());
         }
+    }
+
+    pub(super) fn on_stand_in(&mut self, peer: PublicKey, proof: &StandIn) {
+        self.change_links(|stand_ins| stand_ins.on_claim(peer));
+        let committee = self.cx.committee.clone();
+        self.change_links(|stand_ins| stand_ins.on_proof(&committee, peer, proof));
     }
 
     pub(super) fn go_by(&mut self, name: PublicKey) {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use epochal_ledger::Contact;
 use epochal_protocol::{Checkpoint, LedgerHead, TrustError};
 
 use super::Replica;
@@ -143,10 +142,6 @@ impl Replica {
         let successor =
             self.is_term_ending().then(|| self.pacemaker.leader_on_arrival(&self.cx, self.safety.view()));
         Route { leader: self.next_leader(), successor }
-    }
-
-    pub(super) fn proposed_node_keys(&self) -> Vec<Contact> {
-        self.catch_up.executor().map(|executor| executor.proposed_node_keys(&self.cx)).unwrap_or_default()
     }
 
     pub(super) fn peer_status(&self) -> PeerStatus {

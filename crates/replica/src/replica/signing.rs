@@ -6,6 +6,7 @@ use epochal_protocol::Qc;
 
 use super::Replica;
 use crate::ordering::{Orderer, Recorder};
+use crate::record_checks::Question;
 use crate::{Action, Message, Milestone};
 
 impl Replica {
@@ -55,8 +56,11 @@ impl Replica {
             self.out.reached(Milestone::CosignerOpened);
         }
         if is_checked {
-            for (peer, nonce) in self.startup.take_checked() {
-                self.serving.on_challenge(self.peers.flow(&peer), peer, nonce);
+            for (peer, question, nonce) in self.record_checks.take_checked() {
+                match question {
+                    Question::Report => self.serving.on_challenge(self.peers.flow(&peer), peer, nonce),
+                    Question::HighQc => self.tell_high_qc(peer, nonce),
+                }
             }
         }
         released.into_iter().for_each(|signed| self.release(signed));

@@ -133,6 +133,11 @@ impl CatchUp {
         self.lag.at(now)
     }
 
+    /// While the log is replayed: a time by which the node had heard of no commit that its ledger now lacks.
+    pub fn replayed_until(&self) -> Option<Time> {
+        (self.executor().is_some() && !self.is_live()).then(|| self.lag.seen_until())
+    }
+
     pub fn on_block_committed(&mut self) {
         self.has_just_synced = false;
     }

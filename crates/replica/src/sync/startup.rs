@@ -13,7 +13,7 @@
 //!          that its memory may be from a snapshot
 //! ```
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochal_consensus::Safety;
@@ -26,8 +26,6 @@ use crate::peers::Peers;
 use crate::{Message, Milestone};
 
 const CHALLENGE_PERIOD: Duration = Duration::from_millis(300);
-/// However many challenges come, the cosigner is asked about them no more often than this.
-const CHECK_PERIOD: Duration = Duration::from_millis(1);
 
 /// What a node may do, in rising order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,10 +46,6 @@ pub(crate) struct Startup {
     /// The height of the high QC that a quorum reported, until as much is committed. A leader may have given receipts
     /// that far and died with the only commit certificate, so an earlier read could lack them.
     reads_wait_for: Option<Height>,
-    /// Each peer's latest challenge that waits for a check of this node's record, and those that the check under way is for.
-    owed: BTreeMap<PublicKey, u64>,
-    checking: BTreeMap<PublicKey, u64>,
-    next_check: Time,
 }
 
 #[derive(Debug)]
@@ -78,8 +72,7 @@ impl Stage {
 
 impl Startup {
     pub fn new(now: Time, rng: &mut SeededRng) -> Self {
-        let (owed, checking) = Default::default();
-        Self { stage: Stage::asking(now, rng), reads_wait_for: None, owed, checking, next_check: Time(0) }
+        Self { stage: Stage::asking(now, rng), reads_wait_for: None }
     }
 
     /// A node whose ledger is not live is at best catching up.
@@ -128,27 +121,6 @@ impl Startup {
             peers.retain(|peer| cx.committee.seat_of(peer).is_some_and(|seat| !reported.contains(&seat)));
             out.send_all(peers, Message::Challenge { epoch: cx.epoch(), nonce: *nonce });
         }
-    }
-
-    /// Keeps a peer's challenge until the cosigner has confirmed what this node would report.
-    pub fn owe_report(&mut self, peer: PublicKey, nonce: u64) {
-        self.owed.insert(peer, nonce);
-    }
-
-    /// Has the cosigner check the record for the challenges that wait. Only a check that begins after a challenge shows that no
-    /// other copy of this node had signed before it.
-    pub fn check_for_owed(&mut self, safety: &mut Safety, out: &mut Outbox) {
-        let is_wanted = !self.owed.is_empty() || !self.checking.is_empty();
-        if is_wanted && safety.can_check_record() && out.poll_every(CHECK_PERIOD, &mut self.next_check) {
-            self.checking.append(&mut self.owed);
-            self.checking.iter().for_each(|(&peer, &nonce)| safety.note_challenge(peer, nonce));
-            safety.check_record();
-        }
-    }
-
-    /// The challenges for which a check has passed.
-    pub fn take_checked(&mut self) -> BTreeMap<PublicKey, u64> {
-        std::mem::take(&mut self.checking)
     }
 
     /// Counts a report whose certificates have been observed. The nonce shows that it was made after we started.
@@ -281,18 +253,6 @@ mod tests {
         let mut scene = Scene::new(&[1; 4]);
         scene.startup = Startup::new(Time(0), &mut scene.fixture.out.rng);
         assert!(!scene.has_quorum_with(&[1, 2, 3]));
-    }
-
-    #[test]
-    fn two_copies_of_one_memory_ask_the_cosigner_differently_about_different_challenges() {
-        let asked = |(peer, nonce)| {
-            let Scene { mut fixture, mut startup, .. } = Scene::awake();
-            startup.owe_report(node(peer), nonce);
-            startup.check_for_owed(&mut fixture.safety, &mut fixture.out);
-            fixture.safety.take_requests()[0].hash()
-        };
-        let [first, same, later, anothers] = [(1, 7), (1, 7), (1, 8), (2, 7)].map(asked);
-        assert!(first == same && first != later && first != anothers);
     }
 
     #[test]

@@ -71,6 +71,8 @@ struct ClientOp {
     attempt: u32,
     /// Whether the request had been saved before this operation began.
     repeat: bool,
+    /// How far its client had seen when it began.
+    seen_before: Position,
 }
 
 impl Clients {
@@ -213,6 +215,11 @@ impl World {
         self.begin_op(0, Call::Receipt { id, min_position }, Some(at))
     }
 
+    /// Asks this node for the position from which a linearizable read may be served.
+    pub fn ask_for_read_index(&mut self, at: MachineId) -> ClientOpId {
+        self.begin_op(0, Call::ReadIndex, Some(at))
+    }
+
     /// Asks this node for a few entries of the log, with their proof.
     pub fn read_log(&mut self, from: Position, at: MachineId) -> ClientOpId {
         self.begin_op(0, Call::Log { from, limit: 5 }, Some(at))
@@ -320,9 +327,9 @@ impl World {
     ) -> ClientOpId {
         let repeat = matches!(&call, Call::Submit(request) if self.saved(request.id()).is_some());
         self.clients.ops_begun += 1;
-        self.clients
-            .ops
-            .insert(self.clients.ops_begun, ClientOp { client, call, connection, only, attempt: 0, repeat });
+        let seen_before = self.clients.clients[client].seen;
+        let op = ClientOp { client, call, connection, only, attempt: 0, repeat, seen_before };
+        self.clients.ops.insert(self.clients.ops_begun, op);
         self.attempt(self.clients.ops_begun);
         self.clients.ops_begun
     }
@@ -430,7 +437,7 @@ impl World {
 
     fn hear(&mut self, number: ClientOpId, from: MachineId, reply: Reply) -> Verdict {
         let Some(op) = self.clients.ops.get(&number) else { return Ok(()) };
-        let (client, call) = (op.client, op.call.clone());
+        let (client, call, seen_before) = (op.client, op.call.clone(), op.seen_before);
         let light_client = &self.clients.clients[client].light_client;
         let exposed = |answer| crate::faults::attackers::is_exposed(&call, answer, light_client, self.now);
         if self.machines[from].has_attacked && reply.answer.as_ref().is_ok_and(exposed) {
@@ -452,6 +459,15 @@ impl World {
                 } else {
                     self.call(from, number, call);
                 }
+                return Ok(());
+            }
+            Ok(Response::Floor(floor)) => {
+                ensure!(
+                    *floor >= seen_before,
+                    Reads,
+                    "the read index {floor} lacks the receipt of {seen_before}"
+                );
+                self.clients.ops.remove(&number);
                 return Ok(());
             }
             Ok(answer) => answer

@@ -114,3 +114,36 @@ fn a_leavers_cosigner_that_is_restored_erases_the_retired_half_again() -> Verdic
     assert!(!is_erased(&world));
     wait(&mut world, "the half is erased again", is_erased)
 }
+
+/// These validators freeze, and a clone of each helps m0 to give a receipt while m3 is cut off. Then the clones stop, and the
+/// frozen ones resume with m0 out of reach.
+fn read_index_has_what_clones_signed(frozen: [MachineId; 2], reader: MachineId) -> Verdict {
+    let mut world = running(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
+    world.run_for(ms(200))?;
+    frozen.into_iter().for_each(|id| world.pause(id, seconds(1000)));
+    let clones = frozen.map(|id| world.clone_node(id));
+    world.partition(&[1, 2, 3], false);
+    clones.into_iter().try_for_each(|id| world.start(id))?;
+    settle(&mut world, Some(0))?;
+    for clone in clones {
+        world.crash(clone, Crash::Kill);
+    }
+    for id in frozen {
+        world.pause_cosigner(id, seconds(1));
+        world.resume(id);
+    }
+    let op = world.ask_for_read_index(reader);
+    world.run_for(seconds(1))?;
+    world.heal_network();
+    wait(&mut world, "the read is answered", |world| world.is_finished(op))
+}
+
+#[test]
+fn resumed_snapshots_do_not_help_a_linearizable_read_to_miss_a_receipt() -> Verdict {
+    read_index_has_what_clones_signed([1, 2], 3)
+}
+
+#[test]
+fn a_resumed_snapshot_gives_no_read_index_that_misses_a_receipt() -> Verdict {
+    read_index_has_what_clones_signed([1, 2], 1)
+}

@@ -1,6 +1,6 @@
 //! Seated members change their node keys. Both the old and the new node of each keep running.
 
-use epochal_protocol::{Epoch, Position};
+use epochal_protocol::{Epoch, Position, Qc};
 use epochal_replica::{Message, Role, Tuning};
 use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
 
@@ -208,6 +208,52 @@ fn comes_back_with_an_unknown_key_after(meanwhile: impl Fn(&mut World, MachineId
     let stall = world.elapsed() - began;
     assert!(stall < seconds(10), "{stall:?}");
     Ok(())
+}
+
+/// The leader gives the receipt for a new node key, and dies before any other node has the certificate. The mover takes the new
+/// key, and the other three are a bare quorum.
+fn takes_a_key_whose_certificate_died(meanwhile: impl Fn(&mut World, [MachineId; 4]) -> Verdict) -> Verdict {
+    let tuning = Tuning { term_ms: 60_000, ..Tuning::default() };
+    let mut world = running(Plan { load: None, tuning, ..Plan::calm(&[25; 4]) })?;
+    let cast @ [leads, mover, ..] = [0, 1, 2, 3].map(|nth| (leader(&world, 0) + nth) % 4);
+    world.delay_link(leads, ms(30));
+    world.run_for(seconds(1))?;
+    let before = world.history.position();
+    world.lose_messages(Box::new(move |from, to, message| match message {
+        Message::Vote(_) => to != leads,
+        _ => from == leads && qc_in(message).is_some_and(|qc| commits_past(qc, before)),
+    }));
+    let (successor, _) = world.rotate_node_key(mover);
+    wait(&mut world, "the rotation is committed", |world| world.history.position() > before)?;
+    world.crash(leads, Crash::Kill);
+    world.run_for(ms(100))?;
+    assert!(cast[1..].iter().all(|&id| world.status(id).unwrap().position == before));
+    world.swap_node_key(mover, successor);
+    world.heal_network();
+    meanwhile(&mut world, cast)?;
+    world.start(successor)?;
+
+    let payment = world.pay(Some(cast[2]));
+    world.run_until("a transfer is saved", seconds(30), |world| world.saved(payment).is_some())
+}
+
+fn commits_past(qc: &Qc, position: Position) -> bool {
+    qc.vote_data.commits.is_some_and(|commit| commit.ledger_head.position > position)
+}
+
+#[test]
+fn a_new_node_key_whose_certificate_died_with_the_leader_halts_no_quorum() -> Verdict {
+    takes_a_key_whose_certificate_died(|_, _| Ok(()))
+}
+
+#[test]
+fn restarted_peers_take_a_new_node_key_whose_certificate_died_with_the_leader() -> Verdict {
+    takes_a_key_whose_certificate_died(|world, [_, _, others @ ..]| {
+        others.into_iter().try_for_each(|id| {
+            world.crash(id, Crash::PowerLoss);
+            world.start(id)
+        })
+    })
 }
 
 /// It is filling in its history, which can take days. The move shuts out no node but the thief's.

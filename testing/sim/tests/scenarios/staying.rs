@@ -330,7 +330,6 @@ fn a_leader_that_leaves_out_a_validator_which_cannot_keep_up_loses_its_term() ->
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("R1101", fails_with = "in vain until the censor steps down")]
 fn a_leader_that_leaves_out_what_a_replaying_validator_still_holds_loses_its_term() -> Verdict {
     leave_out_a_laggard(DROWNING)
 }
@@ -369,6 +368,22 @@ fn a_large_request_that_is_lost_beside_a_trickle_is_sent_again_to_the_same_leade
     assert!(lost.into_iter().all(|id| world.saved(id).is_some()));
     assert_eq!(leader(&world, victim), leads, "{}", world.coverage);
     Ok(())
+}
+
+/// Its record has a timeout of the view that still goes on, and a quorum reports before its cosigner's session is open.
+#[test]
+fn a_validator_that_timed_out_and_restarted_gets_a_view_in_which_it_can_vote() -> Verdict {
+    let mut world = calm(4, |_| ())?;
+    let [_, restarted, witness] = cast(&world);
+    world.partition(&[restarted], true);
+    wait(&mut world, "it times out", |world| world.coverage.count("TimedOut") > 0)?;
+    world.run_for(ms(200))?;
+    world.crash(restarted, Crash::Kill);
+    world.heal_network();
+    let view = status(&world, witness).view;
+    world.pause_cosigner(restarted, seconds(2));
+    world.start(restarted)?;
+    world.run_until("the view ends", seconds(10), |world| status(world, witness).view > view)
 }
 
 #[test]

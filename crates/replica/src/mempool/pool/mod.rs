@@ -311,6 +311,15 @@ impl Pool {
         overdue
     }
 
+    /// Of the requests that are with the leader, and first left by `until`, the oldest that the ledger `lacks`.
+    pub fn oldest_missing(&self, until: Time, mut lacks: impl FnMut(&Request) -> bool) -> Option<RequestId> {
+        let sent = self.held.iter().filter(|(_, held)| matches!(held.stage, Stage::Sent(_)));
+        let sent = sent.filter_map(|(request, held)| Some((held.first_sent?, request.id())));
+        let mut sent = Vec::from_iter(sent.filter(|&(at, _)| at <= until));
+        sent.sort_unstable();
+        sent.into_iter().map(|(_, id)| id).find(|&id| lacks(self.request(id)))
+    }
+
     /// The requests that every validator should keep. One stays on the list until it is let go, or it would lose its place
     /// with them.
     pub fn listed(&self) -> Vec<Request> {

@@ -33,6 +33,7 @@ impl Orderer {
             is_busy: service.is_executing || pending.is_checking() || env.out.is_log_congested(),
             is_ready: service.is_ready,
             lag: service.lag,
+            missing: service.missing,
             with_leader: service.with_leader,
             share: env.peers.share_of_blocks(cx),
             first_listed: service.first_listed,

@@ -114,6 +114,7 @@ impl Queue {
                 is_busy: step % 100 < busy_percent,
                 is_ready: true,
                 lag: Duration::ZERO,
+                missing: None,
                 with_leader: Some(Time(f.cx.now.0 - 500_000)),
                 first_listed: None,
                 share: 0.1,
