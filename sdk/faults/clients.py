@@ -6,12 +6,13 @@ import json
 import shlex
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
 import httpx
+from machine import wait_until
 
 from network import EPOCHAL, PAYEE, PAYER
 
@@ -125,6 +126,20 @@ class Command(Client):
         if (verdict, error.get("reason")) == ("failed", "idempotency_key_reused"):
             verdict = "reused"
         return Answer(verdict, shown.get("position"), error.get("error", ""), error.get("reason"))
+
+    def interrupt(self, line: str, when: Callable[[], object]) -> None:
+        """Kills a keyed command or a payroll that a proxy keeps waiting, once it has got that far.
+
+        A short timeout could stop it sooner on a slow machine. A rerun that hears nothing must be in doubt.
+        """
+        words = [EPOCHAL, *shlex.split(line), "--timeout=2min"]
+        with subprocess.Popen(words, cwd=self.profile.parent) as run:
+            try:
+                wait_until(lambda: run.poll() is not None or when(), "the command's request")
+                assert run.poll() is None, "it ended by itself"
+            finally:
+                run.kill()
+        assert self.run(line, timeout=1).verdict == "unknown"
 
 
 @contextlib.contextmanager

@@ -93,9 +93,13 @@ class Net:
         printed = subprocess.check_output([EPOCHAL, "--json", *line.split()], cwd=self.home, timeout=120)
         return json.loads(printed.splitlines()[-1])
 
-    def paid(self) -> int:
+    def paid(self, account: int = PAYEE) -> int:
         """What the payee has got, in minor units."""
-        return int(self.run(f"balance {PAYEE}")["balance"]) - OPENING_BALANCE
+        return int(self.run(f"balance {account}")["balance"]) - OPENING_BALANCE
+
+    def is_mute(self) -> bool:
+        """Whether a proxy has seen the bytes that it waited for."""
+        return any(proxy.is_mute for proxy in self.proxies)
 
     def next_sequence(self) -> int:
         with epochal.Client(epochal.Profile.read(self.home / "epochal.toml")) as client:

@@ -56,7 +56,7 @@ def test_the_advice_to_resend_works_as_it_is_printed(net: Net, tmp_path: Path) -
     (tmp_path / "elsewhere").mkdir()
     elsewhere, profile = Command(tmp_path / "elsewhere/none.toml"), net.profile("head office")
     with net.losing_answers_after(REFERENCE):
-        answer = elsewhere.run(f"{TRANSFER} --reference {REFERENCE.hex()} --profile '{profile}'", timeout=3)
+        answer = elsewhere.run(f"{TRANSFER} --reference {REFERENCE.hex()} --profile '{profile}'")
     [advice] = re.findall("`epochal (submit .*)`", answer.said)
     assert (elsewhere.run(advice).verdict, net.paid()) == ("done", 100)
 
@@ -82,7 +82,7 @@ def test_a_return_whose_proof_is_in_flight_is_unknown_and_can_be_run_again(
     """A208."""
     line = f"return {command.pay('rent').position}"
     with net.losing_answers_after(public_key_of_client(net)):
-        answer = command.run(line, timeout=3)
+        answer = command.run(line)
     assert (answer.verdict, answer.reason) == ("unknown", "timed_out")
     assert "run the same command again" in answer.said
     assert (command.run(line).verdict, net.paid()) == ("done", 0)

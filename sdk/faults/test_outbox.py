@@ -44,7 +44,7 @@ def test_the_same_call_after_a_lost_receipt_gets_the_receipt(
 ) -> None:
     """S201."""
     with net.losing_answers_after(reference_of("rent")):
-        assert command.pay("rent", timeout=3).verdict == "unknown"
+        command.interrupt(f"{TRANSFER} --idempotency-key rent", net.paid)
     assert position_of(payer, "rent") == position_of(payer, "rent")
     assert net.paid() == 100
 

@@ -11,7 +11,7 @@ import subprocess
 import pytest
 from machine import wait_until
 
-from clients import Command
+from clients import TIMEOUT, Command
 from network import EPOCHAL, OPENING_BALANCE, PAYEE, PAYER, Net
 
 PAY = "transfer --batch march.csv --results results.csv"
@@ -34,7 +34,7 @@ def unfinished(net: Net, command: Command) -> None:
     """Two rows are paid, and their receipt is lost."""
     write(command, "march.csv", WAGE, WAGE)
     with net.losing_answers_after(REFERENCE):
-        assert command.run(PAY, timeout=3).verdict == "unknown"
+        command.interrupt(PAY, net.paid)
 
 
 @pytest.mark.usefixtures("unfinished")
@@ -56,7 +56,7 @@ def test_an_unfinished_payroll_stays_unknown_while_its_profile_cannot_be_read(co
 def test_a_run_that_hears_nothing_leaves_the_results_of_one_that_finished(net: Net, command: Command) -> None:
     """S202."""
     write(command, "march.csv", WAGE, WAGE)
-    words = [EPOCHAL, *PAY.split(), "--timeout=5s"]
+    words = [EPOCHAL, *PAY.split(), f"--timeout={TIMEOUT}s"]
     with net.losing_answers_after(REFERENCE), subprocess.Popen(words, cwd=command.profile.parent) as first:
         wait_until(net.paid, "the first run's payments")
         first.send_signal(signal.SIGSTOP)
@@ -69,7 +69,7 @@ def test_the_results_of_last_month_do_not_pass_for_those_of_this(net: Net, comma
     write(command, "march.csv", WAGE)
     assert command.run(f"{PAY} --idempotency-key february").verdict == "done"
     with net.losing_answers_after(REFERENCE):
-        assert command.run(f"{PAY} --idempotency-key march", timeout=3).verdict == "unknown"
+        assert command.run(f"{PAY} --idempotency-key march").verdict == "unknown"
     assert results(command) == ["unknown"]
 
 

@@ -13,7 +13,7 @@ from test_payroll import PAY, REFERENCE, WAGE, results, write
 def pay_unheard(net: Net, host: Command, *rows: tuple[int, int, int]) -> None:
     write(host, "march.csv", *rows)
     with net.losing_answers_after(REFERENCE):
-        assert host.run(PAY, timeout=5).verdict == "unknown"
+        host.interrupt(PAY, net.paid)
 
 
 def test_a_payroll_that_another_host_has_reported_does_not_pass_for_the_next(
@@ -83,7 +83,7 @@ def test_an_edited_file_does_not_pay_a_row_of_a_later_part_again(net: Net, comma
         net.holding_all_from(REFERENCE),
         epochal.Client(epochal.Profile.read(net.home / "epochal.toml")) as client,
     ):
-        assert command.run(line, timeout=5).verdict == "unknown"
+        command.interrupt(line, net.is_mute)
         for file in set(command.outbox.glob("*/*.request")) - {file_of(command, "march")}:
             client.submit(epochal.Request(file.read_bytes()))
         second.run(f"{line} --endpoint {net.urls[0]}")

@@ -23,8 +23,7 @@ def test_a_run_asks_no_more_once_another_has_begun_its_payroll(net: Net, command
         with net.holding_all_from(epochal.reference_of("march")):
             asking = pool.submit(command.run, LINE)
             wait_until(lambda: net.proxies[0].is_mute, "the question about the first part")
-            assert command.run(f"{LINE} --endpoint {lossy.url}", timeout=5).verdict == "unknown"
-            wait_until(lambda: net.paid() == 102_400, "the first part")
+            command.interrupt(f"{LINE} --endpoint {lossy.url}", lambda: net.paid() == 102_400)
         assert (asking.result().verdict, net.paid()) == ("done", ROWS * 100)
     assert results(command) == ["paid"] * ROWS
     sequences = [epochal.Request(file.read_bytes()).sequence for file in command.outbox.glob("*/*.request")]

@@ -1,6 +1,9 @@
 """A payroll of several parts is one order, whichever run or host signs each part."""
 
+import time
+
 import epochal
+from machine import wait_until
 
 from clients import Command
 from network import PAYEE, PAYER, Net
@@ -15,7 +18,7 @@ def test_a_payroll_that_was_voided_pays_no_later_part(net: Net, command: Command
     """Q507."""
     write(command, "march.csv", *[WAGE] * 1025)
     with net.holding_all_from(REFERENCE):
-        assert command.run(MARCH, timeout=5).verdict == "unknown"
+        command.interrupt(MARCH, net.is_mute)
         sequence = epochal.Request(file_of(command, "march").read_bytes()).sequence
         void = f"void client:0 {sequence} --key client.key --endpoint {net.urls[0]}"
         assert command.run(void).verdict == "done"
@@ -26,7 +29,11 @@ def test_a_payroll_whose_deadline_has_passed_pays_no_later_part(net: Net, comman
     """Q508."""
     write(command, "march.csv", *[WAGE] * 1025)
     with net.holding_all_from(REFERENCE):
-        assert command.run(f"{MARCH} --deadline 1s", timeout=5).verdict == "unknown"
+        command.interrupt(f"{MARCH} --deadline 1s", net.is_mute)
+        deadline = epochal.Request(file_of(command, "march").read_bytes()).deadline
+        wait_until(lambda: deadline and time.time_ns() // 1000 > deadline, "the deadline")
+        # The ledger's clock moves only with a block.
+        net.run("governor set-ceiling 0 5000000 --as 0 --key governor.key")
     again = command.run(f"{MARCH} --deadline 1h")
     assert (again.reason, set(results(command)), net.paid()) == ("late", {"late"}, 0)
 
@@ -39,7 +46,7 @@ def test_no_host_goes_on_from_a_file_with_other_rows(net: Net, command: Command)
         with host.profile.with_name("march.csv").open("a") as file:
             file.write(f"{PAYER},5,1,{LATER.hex()}\n" * between + f"{PAYER},{PAYEE},100,{LATER.hex()}\n")
     with net.holding_all_from(LATER):
-        assert command.run(MARCH, timeout=5).verdict == "unknown"
+        command.interrupt(MARCH, net.is_mute)
         second.run(f"{MARCH} --endpoint {net.urls[0]}")
     assert (command.run(MARCH).verdict, net.paid()) == ("done", 100)
 
@@ -50,7 +57,7 @@ def begin_with_other_rows_elsewhere(net: Net, command: Command, line: str) -> No
     write(command, "march.csv", *[other] * 2048, WAGE)
     write(second, "march.csv", *[other] * 2047, WAGE)
     with net.losing_answers_after(REFERENCE):
-        assert command.run(line, timeout=5).verdict == "unknown"
+        command.interrupt(line, lambda: net.paid(5))
     assert (second.run(line).verdict, net.paid()) == ("done", 100)
 
 
@@ -86,7 +93,7 @@ def test_a_void_calls_off_the_unsigned_parts_of_its_own_group(net: Net, command:
         file.write(f"{PAYER},{PAYEE},100,{LATER.hex()}\n" * 1025)
     direct = f"--endpoint {net.urls[0]}"
     with net.holding_all_from(LATER):
-        assert command.run(MARCH, timeout=5).verdict == "unknown"
+        command.interrupt(MARCH, net.is_mute)
         stored = {epochal.Request(it.read_bytes()).sequence: it for it in command.outbox.glob("*/*.request")}
         stored.pop(max(stored)).unlink()
         assert command.run(f"void client:0 {max(stored)} --key client.key {direct}").verdict == "done"
@@ -104,6 +111,6 @@ def test_a_deadline_that_is_past_abandons_a_payroll_with_nothing_to_void(net: Ne
     """R503."""
     write(command, "march.csv", *[WAGE] * 1025)
     with net.losing_answers_after(REFERENCE):
-        assert command.run(f"{MARCH} --deadline 1h", timeout=5).verdict == "unknown"
+        command.interrupt(f"{MARCH} --deadline 1h", net.paid)
     command.run(f"{MARCH} --deadline 2000-01-01T00:00:00Z")
     assert (results(command)[1023:], net.paid()) == (["paid", "late"], 102_400)

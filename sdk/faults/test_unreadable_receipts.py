@@ -70,8 +70,11 @@ def test_a_credential_that_only_pays_is_not_stopped_by_its_clients_proof(net: Ne
         position_of(payer, "rent")
 
 
-def lose_history(net: Net) -> None:
-    """The node loses some of the client's requests, among which is the 64th entry, whose sequence is 63."""
+def lose_history(net: Net) -> int | None:
+    """The node loses some of the client's requests, among which is the 64th entry. Gives its sequence.
+
+    No other is sure to be lost, since where a segment begins depends on how many blocks were empty.
+    """
     config = net.home / "validator-0/config.toml"
     config.write_text(config.read_text() + "\n[history]\nsegment_kib = 64\n")
     profile = epochal.Profile.read(net.home / "epochal.toml")
@@ -80,10 +83,9 @@ def lose_history(net: Net) -> None:
         signer = epochal.Signer(
             client.light_client.network, profile.open_key(), sender, client.sequences(sender).next
         )
-        for _ in range(100):
-            client.submit(
-                signer.sign(epochal.Transfers.of([epochal.Transfer(PAYEE, PAYER, 1) for _ in range(100)]))
-            )
+        order = epochal.Transfers.of([epochal.Transfer(PAYEE, PAYER, 1)] * 100)
+        requests = [signer.sign(order) for _ in range(100)]
+        sequences = {client.submit(request).entry.position: request.sequence for request in requests}
         net.run("governor close --as 0 --key governor.key")
         wait_until(lambda: net.run(TRANSFER)["epoch"] > 1, "the close")
     with serving(net.home):
@@ -93,6 +95,7 @@ def lose_history(net: Net) -> None:
         first, last = map(int, span.split("-"))
         if first <= 64 <= last:
             index.with_name(name).unlink()
+    return sequences.get(64)
 
 
 @pytest.fixture
@@ -106,7 +109,7 @@ def waived(net: Net) -> Iterator[None]:
 
 @pytest.mark.usefixtures("waived")
 def test_a_new_folder_takes_a_key_after_a_waiver_of_history(payer: Client) -> None:
-    assert payer.pay("rent", timeout=5).verdict == "done"
+    assert payer.pay("rent").verdict == "done"
 
 
 @pytest.mark.protocol(2)
@@ -116,16 +119,16 @@ def test_an_import_ends_although_history_is_missing_and_frees_no_key(net: Net, p
     with serving(net.home):
         store_untagged(old, "rent")
         rent = old.run("submit rent.json").position
-    lose_history(net)
+    lost = lose_history(net)
     with serving(net.home):
         net.run("governor waive-history 33 96 --as 0 --key governor.key")
-        store_untagged(old, "wages", "--sequence 63")
+        store_untagged(old, "wages", f"--sequence {lost}")
         net.move_to_version(3)
         before = net.paid()
         found = import_keys(net, f"{old.outbox} --timeout 5s")
         assert (found["settled"], found["unknown"]) == (1, 1)
         assert (position_of(payer, "rent"), payer.pay("wages", timeout=5).verdict) == (rent, "unknown")
-        assert (payer.pay("tax", timeout=5).verdict, net.paid()) == ("done", before + 100)
+        assert (payer.pay("tax").verdict, net.paid()) == ("done", before + 100)
 
 
 @pytest.mark.protocol(2)

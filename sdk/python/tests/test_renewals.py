@@ -3,7 +3,6 @@
 import json
 import os
 import subprocess
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -138,7 +137,8 @@ def test_the_command_renews_for_an_honest_client_and_is_fenced_off_itself(
     command, options = [os.environ["EPOCHAL"], "--json"], ["--trust-file", str(file)]
     with Client(replace(localnet.profile, trust_file=file)) as client:
         paid = pay(client, localnet, tmp_path / "outbox")
-        time.sleep(3)  # An epoch closes, which the idle client does not hear of.
+        epoch = client.balance(0).epoch
+        wait_until(lambda: int(localnet.forward("get_status", {})["epoch"]) > epoch, "a close")
         renew = [*command, "trust", "renew", str(localnet.profile.digest), *options]
         shown = json.loads(subprocess.check_output(renew, cwd=localnet.folder))
         renewal = record_beside(file).read_text()
