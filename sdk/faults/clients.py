@@ -56,6 +56,7 @@ class Client(abc.ABC):
         """Pays the payee under that key. `more` may give a `reference`, a `reason` and `details` to seal.
 
         With `returns`, it is a return of the payment at that position, of which `returned` has gone back.
+        With `signer`, the signing key fails with those words.
         """
         return self._call("pay", timeout, {"key": key, "from": PAYER, "to": PAYEE, "amount": amount, **more})
 
@@ -109,6 +110,8 @@ class Command(Client):
             line = "return {returns} --amount {amount} --idempotency-key {idempotency-key}"
             line += " --already-returned {returned}minor"
             return self.run(line.format_map(fields), timeout)
+        if "signer" in fields:
+            fields["key"] = fields.pop("signer")
         if "details" in fields:
             (file := self.profile.with_name("details.txt")).write_text(str(fields["details"]))
             fields["details"] = file
@@ -143,13 +146,13 @@ class Command(Client):
 
 
 @contextlib.contextmanager
-def gateway(profile: Path) -> Iterator[httpx.Client]:
+def gateway(profile: Path, settings: str = "") -> Iterator[httpx.Client]:
     """Runs a gateway with that profile, and yields the API of a caller that has the payer's account."""
     token, config = "7" * 64, profile.with_name("gateway.toml")
     profile.with_name("caller.token").touch(0o600)
     profile.with_name("caller.token").write_text(token)
     caller = f'name = "payments"\ntoken_file = "caller.token"\naccounts = [{PAYER}]\n'
-    config.write_text(f'listen = "127.0.0.1:0"\nstore = "store"\n[[callers]]\n{caller}')
+    config.write_text(f'listen = "127.0.0.1:0"\nstore = "store"\n{settings}\n[[callers]]\n{caller}')
     words = [EPOCHAL, "gateway", "--json", f"--config={config}", f"--profile={profile}"]
     with subprocess.Popen(words, stdout=subprocess.PIPE) as process:
         try:

@@ -4,9 +4,19 @@ import base64
 import json
 import pickle
 import sys
+from dataclasses import dataclass
 from pathlib import Path
 
 import epochal
+
+
+@dataclass
+class FailingKey:
+    public: bytes
+    why: str
+
+    def sign(self, message: bytes) -> bytes:
+        raise epochal.KeyUnusable(self.why)
 
 
 def pay(client: epochal.Client, profile: epochal.Profile, call: dict[str, str]) -> epochal.Receipt:
@@ -24,7 +34,8 @@ def pay(client: epochal.Client, profile: epochal.Profile, call: dict[str, str]) 
         operation = pickle.loads(pickle.dumps(operation))
     elif "reason" in call:
         operation = epochal.Detailed(epochal.Details(call["reason"]), operation)
-    outbox = epochal.Outbox(Path(call["profile"]).with_name("outbox"), network, profile.open_key(), sender)
+    key = FailingKey(profile.open_key().public, call["signer"]) if "signer" in call else profile.open_key()
+    outbox = epochal.Outbox(Path(call["profile"]).with_name("outbox"), network, key, sender)
     return client.submit_once(outbox, call["key"], operation, deadline=int(call["timeout"]))
 
 

@@ -127,3 +127,30 @@ def test_a_keyed_motion_to_close_gets_its_first_receipt_in_the_next_epoch(net: N
         "governor close --as 0 --key governor.key --idempotency-key a"
     )
     assert again.position == net.run("receipt get governor:0 0")["position"]
+
+
+def test_a_host_whose_files_are_cut_short_does_not_call_a_paid_key_failed(net: Net, command: Command) -> None:
+    """S5002. None of these is a fault of the order, and none would have stopped the first host."""
+    command.profile.with_name("rows.csv").write_text(rows := f"from,to,amount\n{PAYER},{PAYEE},1.00\n")
+    line = "transfer --batch rows.csv --total 1.00 --idempotency-key rent --profile epochal.toml"
+    assert command.run(line).verdict == "done"
+    second = Command(net.profile("second"))
+    profile = second.profile.read_text()
+    with_ca = profile.replace("http:", "https:") + 'ca_file = "empty.pem"'
+    second.profile.with_name("empty.pem").touch()
+    cuts = [(it, rows) for it in ("", profile[:70], profile.partition("key =")[0], with_ca)]
+    for settings, file in [*cuts, *((profile, rows[:end]) for end in (0, 15, -4))]:
+        second.profile.write_text(settings)
+        second.profile.with_name("rows.csv").write_text(file)
+        assert second.run(line).verdict == "unknown", (settings, file)
+    # Another host's profile may say that this is in cents.
+    assert second.run(f"{TRANSFER.removesuffix('minor')} --idempotency-key rent").verdict == "unknown"
+    for fault in "--from 2 --to 3 --amount 0.001", "--from 9999 --to 3 --amount 1.00":
+        assert second.run(f"transfer {fault} --idempotency-key wages").verdict == "failed"
+
+
+def test_a_host_whose_signer_is_down_does_not_call_a_paid_key_failed(net: Net, payer: Client) -> None:
+    """K5050."""
+    assert Command(net.profile("second")).pay("rent").verdict == "done"
+    answer = payer.pay("rent", signer="down")
+    assert (answer.verdict, "down" in answer.said) == ("unknown", True), answer

@@ -37,7 +37,7 @@ def test_a_call_off_that_was_reported_outlives_the_folder(net: Net, payer: Clien
 def test_the_void_of_one_key_calls_no_other_off(net: Net, payer: Client, command: Command) -> None:
     sign_for_later(command, "rent")
     sign_for_later(second := Command(net.profile("second")), "wages")
-    assert second.run("void client:0 1 --key client.key").verdict == "done"
+    assert second.run("void --idempotency-key wages").verdict == "done"
     assert (payer.pay("rent").verdict, net.paid()) == ("done", 100)
 
 

@@ -162,3 +162,35 @@ def test_a_payroll_is_not_failed_while_another_run_holds_a_lock(command: Command
     assert command.run(f"{PAY} {options}", timeout=1).verdict == "unknown"
     os.close(folder)
     assert command.run(f"{PAY} {options}").verdict == "done"
+
+
+def test_the_sum_that_a_payroll_prints_is_of_what_it_paid(command: Command) -> None:
+    """U5001."""
+    write(command, "march.csv", WAGE, (PAYER, 9999, 1000), (PAYER, PAYEE, 5))
+
+    def printed(options: str) -> str:
+        words = [EPOCHAL, *f"{PAY} {options}".split()]
+        return subprocess.run(words, cwd=command.profile.parent, stdout=subprocess.PIPE, text=True).stdout
+
+    assert "Paid 2 of 3 transfer(s), for 1.05 EUR." in printed("--idempotency-key march")
+    shown = json.loads(printed("--idempotency-key march --json"))
+    assert (shown["totals"], shown["paid_totals"]) == ({"EUR": 1105}, {"EUR": 105})
+    late = printed("--idempotency-key april --deadline 2000-01-01T00:00:00Z")
+    assert "Paid 0 of 3 transfer(s), for 0.00 EUR." in late
+
+
+@pytest.mark.usefixtures("unfinished")
+@pytest.mark.parametrize("is_written_anew", [True, False])
+def test_next_months_file_does_not_succeed_by_finishing_this_months_payroll(
+    net: Net, command: Command, is_written_anew: bool
+) -> None:
+    """K5006. A standing file is not written anew, and only its payroll's age tells."""
+    if is_written_anew:
+        write(command, "march.csv", WAGE, WAGE)
+    else:
+        [file] = command.outbox.glob("payrolls/*.json")
+        record = json.loads(file.read_text())
+        file.write_text(json.dumps(record | {"begun": record["begun"] - 86_400_000_000}))
+    april = command.run(PAY)
+    assert (april.verdict, april.reason, results(command)) == ("unknown", "already_begun", ["paid"] * 2)
+    assert (command.run(f"{PAY} --idempotency-key april").verdict, net.paid()) == ("done", 400)

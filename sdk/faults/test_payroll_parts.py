@@ -1,8 +1,9 @@
 """A payroll of several parts is one order, whichever run or host signs each part."""
 
-import time
+import shutil
 
 import epochal
+import pytest
 from machine import wait_until
 
 from clients import Command
@@ -31,9 +32,9 @@ def test_a_payroll_whose_deadline_has_passed_pays_no_later_part(net: Net, comman
     with net.holding_all_from(REFERENCE):
         command.interrupt(f"{MARCH} --deadline 1s", net.is_mute)
         deadline = epochal.Request(file_of(command, "march").read_bytes()).deadline
-        wait_until(lambda: deadline and time.time_ns() // 1000 > deadline, "the deadline")
-        # The ledger's clock moves only with a block.
-        net.run("governor set-ceiling 0 5000000 --as 0 --key governor.key")
+        # This reads the ledger's clock, and takes no sequence of the client's.
+        motion = "governor set-ceiling 0 5000000 --as 0 --key governor.key"
+        wait_until(lambda: net.run(motion)["time"] > deadline, "the deadline")
     again = command.run(f"{MARCH} --deadline 1h")
     assert (again.reason, set(results(command)), net.paid()) == ("late", {"late"}, 0)
 
@@ -114,3 +115,22 @@ def test_a_deadline_that_is_past_abandons_a_payroll_with_nothing_to_void(net: Ne
         command.interrupt(f"{MARCH} --deadline 1h", net.paid)
     command.run(f"{MARCH} --deadline 2000-01-01T00:00:00Z")
     assert (results(command)[1023:], net.paid()) == (["paid", "late"], 102_400)
+
+
+@pytest.mark.parametrize("is_overtaken", [True, False])
+def test_an_abandoned_payroll_pays_no_part_that_was_signed_and_never_sent(
+    net: Net, command: Command, is_overtaken: bool
+) -> None:
+    """S5006. Another host may have taken those parts' sequences, so that they cannot be voided."""
+    write(command, "march.csv", *[WAGE] * 1024)
+    with command.profile.with_name("march.csv").open("a") as file:
+        file.write(f"{PAYER},{PAYEE},100,{LATER.hex()}\n" * 1025)
+    direct = f"--endpoint {net.urls[0]}"
+    with net.holding_all_from(LATER):
+        command.interrupt(MARCH, net.is_mute)
+        for _ in range(2 * is_overtaken):
+            net.run("transfer --from 0 --to 1 --amount 1minor")
+        answer = command.run(f"{MARCH} --deadline 2000-01-01T00:00:00Z {direct}")
+    assert (answer.verdict, set(results(command)[1024:])) == ("partly_paid", {"called_off"})
+    shutil.rmtree(command.outbox)
+    assert (command.run(MARCH).verdict, net.paid()) == ("partly_paid", 102_400)

@@ -1,6 +1,7 @@
 """An outbox takes new keys although it cannot read every receipt of its client's."""
 
 import contextlib
+import re
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -125,7 +126,7 @@ def test_an_import_ends_although_history_is_missing_and_frees_no_key(net: Net, p
         store_untagged(old, "wages", f"--sequence {lost}")
         net.move_to_version(3)
         before = net.paid()
-        found = import_keys(net, f"{old.outbox} --timeout 5s")
+        found = import_keys(net, f"{old.outbox} --timeout 5s --give-up 100")
         assert (found["settled"], found["unknown"]) == (1, 1)
         assert (position_of(payer, "rent"), payer.pay("wages", timeout=5).verdict) == (rent, "unknown")
         assert (payer.pay("tax").verdict, net.paid()) == ("done", before + 100)
@@ -160,7 +161,10 @@ def test_an_import_passes_over_missing_history_only_after_a_waiver(net: Net, com
         assert (second.verdict, "history that is not waived" in second.said) == ("unknown", True)
         last = net.run("status")["history_gap"]["end"] - 1
         net.run(f"governor waive-history 1 {last} --as 0 --key governor.key")
-        found = import_keys(net, f"--no-old-keys --timeout 5s --profile {command.profile}")
+        third = command.run("outbox import --no-old-keys", timeout=5)
+        assert (third.reason, command.pay("62").verdict) == ("idempotency_keys_need_upgrade", "unknown")
+        [option] = re.findall("`(--give-up .*)`", third.said)
+        found = import_keys(net, f"--no-old-keys --timeout 5s {option} --profile {command.profile}")
         assert (found["unread"] > 512, position_of(command, "rent"), net.paid()) == (True, rent, before)
 
 

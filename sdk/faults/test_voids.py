@@ -1,5 +1,6 @@
 """`void` ends a key as its outbox would, and gives the same answer however often it runs."""
 
+import re
 import shutil
 
 import epochal
@@ -91,3 +92,21 @@ def test_no_void_by_key_succeeds_once_that_has_paid(net: Net, command: Command) 
     for host in command, Command(net.profile("second")):
         answer = host.run("void --idempotency-key rent")
         assert (answer.verdict, answer.reason, position_of(host, "rent")) == ("refused", "repeated", first)
+
+
+def test_a_void_by_sequence_stops_the_key_of_every_host(net: Net, payer: Client, command: Command) -> None:
+    """S5008. In an outage, each host's waiting request has the lowest unused sequence."""
+    sign_for_later(command, "rent")
+    sign_for_later(second := Command(net.profile("second")), "tax")
+    assert second.run(VOID).verdict == "done"
+    assert (is_called_off(payer, "rent"), is_called_off(second, "tax"), net.paid()) == (True, True, 0)
+
+
+def test_the_void_of_another_key_does_not_pass_for_that_of_the_sequence(net: Net, command: Command) -> None:
+    """S5008. The key that the user means is signed again at its next call."""
+    sign_for_later(command, "rent")
+    second = Command(net.profile("second"))
+    assert second.run("void --idempotency-key tax").verdict == "done"
+    assert [host.run(VOID).reason for host in (second, command)] == ["sequence_taken"] * 2
+    [advice] = re.findall("`epochal (void .*)`", command.run(VOID).said)
+    assert (command.run(advice).verdict, is_called_off(command, "rent"), net.paid()) == ("done", True, 0)

@@ -125,6 +125,10 @@ impl From<OutboxError> for Failure {
     fn from(error: OutboxError) -> Self {
         let message = error.to_string();
         match error {
+            // Their usual kinds would say that nothing was paid, but another host may have used the key.
+            OutboxError::Sign(SignError::Key(_)) | OutboxError::Call(Error::Usage(_)) => {
+                Kind::Unknown.because(OutboxError::InDoubt(message))
+            }
             OutboxError::Call(error) => error.into(),
             OutboxError::KeyReused(request) => Kind::KeyReused(request).because(message),
             OutboxError::InDoubt(_) | OutboxError::NeedsUpgrade(_) => Kind::Unknown.because(message),

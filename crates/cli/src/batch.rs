@@ -2,8 +2,9 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use epochal_input::{Amount, AmountColumn, Column, Flaw, Table};
@@ -29,6 +30,8 @@ pub const READS_AT_ONCE: usize = 256;
 
 pub struct Batch {
     pub path: PathBuf,
+    /// When the file was last written, if its file system says.
+    pub written: Option<SystemTime>,
     pub rows: Vec<Row>,
     amounts: AmountColumn,
     control_sums: Vec<Amount>,
@@ -56,16 +59,36 @@ pub struct Totals {
     pub sums: BTreeMap<Currency, (i128, CurrencyStatus)>,
 }
 
+impl Totals {
+    /// Of the transfers that count. The others add only their currency, so that a sum of nothing still has its unit.
+    pub fn of(transfers: &[Transfer], payers: &Payers, counts: impl Fn(usize) -> bool) -> Self {
+        let mut totals = Self { count: 0, sums: BTreeMap::new() };
+        for (nth, transfer) in transfers.iter().enumerate() {
+            let currency = payers[&transfer.from].1;
+            let (sum, _) = totals.sums.entry(currency.currency).or_insert((0, currency));
+            if counts(nth) {
+                (totals.count, *sum) = (totals.count + 1, *sum + i128::from(transfer.amount));
+            }
+        }
+        totals
+    }
+
+    /// Like `2.50 EUR and 1.00 USD`.
+    pub fn money(&self) -> String {
+        Vec::from_iter(self.sums.values().map(|(sum, currency)| money(*sum, currency))).join(" and ")
+    }
+}
+
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let sums = Vec::from_iter(self.sums.values().map(|(sum, currency)| money(*sum, currency)));
-        write!(f, "{} transfer(s), for {}", self.count, sums.join(" and "))
+        write!(f, "{} transfer(s), for {}", self.count, self.money())
     }
 }
 
 impl Batch {
     pub fn read(path: &Path, control_sums: Vec<Amount>) -> Result<Self> {
         let file = files::open(path)?;
+        let written = fs::metadata(path).and_then(|it| it.modified()).ok();
         let read = || {
             let (mut table, mut rows) = (Table::new(file, COLUMNS)?, Vec::new());
             let amounts = AmountColumn::of(&table, 2);
@@ -81,7 +104,7 @@ impl Batch {
                 });
             }
             ensure!(!rows.is_empty(), "it has no rows below its header");
-            Ok(Self { path: path.into(), rows, amounts, control_sums })
+            Ok(Self { path: path.into(), written, rows, amounts, control_sums })
         };
         read().with_context(|| unusable(path))
     }
@@ -131,11 +154,7 @@ impl Batch {
 
     /// Fails unless the totals are the control sums, if any were given.
     pub fn add_up(&self, transfers: &[Transfer], payers: &Payers) -> Result<Totals> {
-        let mut totals = Totals { count: transfers.len(), sums: BTreeMap::new() };
-        for transfer in transfers {
-            let currency = payers[&transfer.from].1;
-            totals.sums.entry(currency.currency).or_insert((0, currency)).0 += i128::from(transfer.amount);
-        }
+        let totals = Totals::of(transfers, payers, |_| true);
         if self.control_sums.is_empty() {
             return Ok(totals);
         }

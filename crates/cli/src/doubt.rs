@@ -2,14 +2,15 @@
 //!
 //! That status tells a script that it may pay again. So each error is held against the record of what this run has sent,
 //! and against what earlier runs have left in the outbox. Under an idempotency key, another process or host may have paid too.
-//! So only a fault in the order itself, which would stop that one as well, or an answer about the key, may have status 1.
+//! So status 1 then takes proof: an answer about the key, or a fault that is marked as the order's own, which would stop that
+//! one as well. Any other failure may be this host's alone, even a flaw in a file, which a disk may have cut short.
 
 use std::path::PathBuf;
 
 use clap::{ArgMatches, FromArgMatches};
-use epochal_client::{Outbox, OutboxError};
+use epochal_client::{Outbox, OutboxError, SignError};
 
-use crate::exit::{self, Repeated, Unsettled};
+use crate::exit::{self, Repeated, Unpayable, Unsettled};
 use crate::profile::{self, NetworkArgs};
 use crate::{payee, payroll, sent};
 
@@ -53,8 +54,15 @@ fn doubt(error: &anyhow::Error, matches: &ArgMatches) -> Option<Unsettled> {
     } else if key.is_some_and(|key| Outbox::may_have_used(&outbox, key)) && !is_about_the_key {
         Some(Unsettled::Stored)
     } else {
-        // A failure with no reason is a check of the order.
-        let is_of_this_run = key.is_some() && !matches!(reason.as_deref(), None | Some("malformed"));
-        (is_of_this_run || is_about_the_key).then_some(Unsettled::KeyInDoubt)
+        // A dry run is asked only whether the file passes.
+        let is_verdict = reason.is_none() && matches!(matches.try_get_one("dry_run"), Ok(Some(true)));
+        let may_have_paid = key.is_some() && !is_verdict && !is_fault_of_order(error);
+        (may_have_paid || is_about_the_key).then_some(Unsettled::KeyInDoubt)
     }
+}
+
+fn is_fault_of_order(error: &anyhow::Error) -> bool {
+    error.is::<Unpayable>()
+        || error.downcast_ref().is_some_and(OutboxError::is_final)
+        || matches!(error.downcast_ref(), Some(SignError::Malformed(_)))
 }

@@ -63,10 +63,10 @@ pub enum Unsettled {
     KeyIsLive,
     /// A file's request has an idempotency key that the ledger would not see.
     #[error(
-        "nothing was sent: this request has no tag, so the ledger could not tell whether its idempotency key has paid; run \
-         `epochal outbox import` if you have not, and then the command that made it again, with that key"
+        "nothing was sent: the ledger might not tell whether this request's idempotency key has paid; run `epochal outbox \
+         import` if you have not, and then the command that made it again, with that key"
     )]
-    Untagged,
+    Unguarded,
     /// The command has an idempotency key or a batch, and no profile with one outbox in which to look for it.
     #[error("there is no profile with an outbox, so what an earlier run sent is not known")]
     NoOutbox,
@@ -81,6 +81,12 @@ pub enum Unsettled {
          further run, and only if you mean to pay every row once more, give a new --idempotency-key"
     )]
     LikePayroll,
+    /// A payroll with no key has been finished from a file that may be the next one.
+    #[error(
+        "this run only finished an earlier payroll; if that is the one you meant, it needs no further run, and only if you \
+         mean to pay every row once more, give a new --idempotency-key"
+    )]
+    EarlierPayroll,
     /// The log has this payroll's first part, and other rows for the rest.
     #[error(
         "this file goes no further than its first part, since another folder went on with this payroll from a file with other \
@@ -111,8 +117,13 @@ pub struct NoStatus(pub String);
 
 /// A void lost its sequence to this. The SDK's own words for that say to sign again.
 #[derive(Debug, thiserror::Error)]
-#[error("nothing was called off: the sequence went to {0}, at position {1}")]
-pub struct NotVoided(pub &'static str, pub Position);
+#[error("nothing was called off: the sequence went to {0}, at position {1}{2}")]
+pub struct NotVoided(pub &'static str, pub Position, pub String);
+
+/// A fault of the order itself, which would stop it on every host. Under an idempotency key, no other check may have status 1.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unpayable(pub String);
 
 /// The exit status of a command that failed so, and its name in `--json` output.
 pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
@@ -123,6 +134,7 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
         Some(
             Unsettled::Unknown(_)
             | Unsettled::Stored
+            | Unsettled::EarlierPayroll
             | Unsettled::KeyInDoubt
             | Unsettled::Incomplete
             | Unsettled::KeyIsLive
@@ -131,7 +143,7 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
             | Unsettled::OtherRows
             | Unsettled::Relisted
             | Unsettled::Unfinished
-            | Unsettled::Untagged,
+            | Unsettled::Unguarded,
         ) => (4, "unknown"),
         Some(Unsettled::PartlyPaid { .. }) => (5, "partly_paid"),
     }

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, bail};
 use epochal_client::{Code, Error};
 use epochal_input::Amount;
 pub use epochal_input::{parse_reference, parse_time};
-use epochal_protocol::{Account, AccountId, Currency, CurrencyStatus, Entry, PaymentId, Position, Time};
+use epochal_protocol::{
+    Account, AccountId, ClientId, Currency, CurrencyStatus, Entry, PaymentId, Position, Time,
+};
 use futures_util::{StreamExt, stream};
 
 use crate::amounts::{self, Unit};
+use crate::exit::Unpayable;
 use crate::output::Output;
 use crate::profile::NetworkArgs;
 use crate::session::Session;
@@ -49,7 +52,10 @@ impl NetworkArgs {
 }
 
 fn convert(amount: Amount, currency: CurrencyStatus, unit: Unit) -> Result<u64> {
-    let minor_units = amount.minor_units(currency.currency, currency.decimals).map_err(anyhow::Error::msg)?;
+    // Another host's profile may give a bare number its unit.
+    let fault =
+        |why: String| if amount.lacks_unit(currency.decimals) { anyhow!(why) } else { Unpayable(why).into() };
+    let minor_units = amount.minor_units(currency.currency, currency.decimals).map_err(fault)?;
     amounts::remember(unit, currency);
     Ok(minor_units)
 }
@@ -89,27 +95,45 @@ impl Session {
 
     /// The entry at a position. It fails at once for one that the log has yet to reach.
     pub async fn entry(&self, position: Position) -> Result<Entry> {
-        let head = self.client.balance(AccountId(0), self.timeout).await?.position;
-        anyhow::ensure!((Position(1)..=head).contains(&position), "the log has no position {position}");
+        let reached = async || {
+            let head = self.client.balance(AccountId(0), self.timeout).await?.position;
+            Ok((Position(1)..=head).contains(&position).then_some(()))
+        };
+        self.existing(reached, || format!("the log has no position {position}")).await?;
         Ok(self.client.log(position, 1, self.timeout).await?.remove(0))
+    }
+
+    /// Reads something that must exist. A node that lags can prove that it does not, so that counts only at a quorum's head.
+    async fn existing<T>(
+        &self,
+        read: impl AsyncFn() -> Result<Option<T>, Error>,
+        absence: impl FnOnce() -> String,
+    ) -> Result<T> {
+        if let Some(found) = read().await? {
+            return Ok(found);
+        }
+        let mut any_feed = self.client.feed(ClientId(0), Position(0));
+        let is_level = tokio::time::timeout(self.timeout, Box::pin(any_feed.ask_quorum())).await == Ok(true);
+        match read().await? {
+            Some(found) => Ok(found),
+            None if is_level => bail!(Unpayable(absence())),
+            None => bail!("{}, says a node that may lag", absence()),
+        }
     }
 
     /// An account that must exist.
     pub async fn account(&self, id: AccountId) -> Result<Account> {
-        self.client
-            .balance(id, self.timeout)
-            .await?
-            .account
-            .with_context(|| format!("there is no account {id}"))
+        let read = async || Ok(self.client.balance(id, self.timeout).await?.account);
+        self.existing(read, || format!("there is no account {id}")).await
     }
 
-    /// The same with its currency. A credential that may only pay gets just that, and only as a node's word.
+    /// The same with its currency. A credential that may only pay gets just that, and only as the nodes' word.
     pub async fn payer(&self, id: AccountId) -> Result<(Option<Account>, Currency)> {
         match self.account(id).await {
             Ok(account) => Ok((Some(account), account.currency)),
             Err(error) if is_forbidden(&error) => {
                 let currency = self.client.unproved_currency_of(id, self.timeout).await?;
-                Ok((None, currency.with_context(|| format!("a node says that there is no account {id}"))?))
+                Ok((None, currency.with_context(|| format!("the nodes say that there is no account {id}"))?))
             }
             Err(error) => Err(error),
         }
@@ -122,10 +146,8 @@ impl Session {
 
     /// A currency that must be registered.
     pub async fn currency(&self, code: Currency) -> Result<CurrencyStatus> {
-        self.client
-            .currency(code, self.timeout)
-            .await?
-            .with_context(|| format!("there is no currency {code}"))
+        let read = async || self.client.currency(code, self.timeout).await;
+        self.existing(read, || format!("there is no currency {code}")).await
     }
 }
 

@@ -1,5 +1,6 @@
 //! Reads for keeping books: the currencies, and a client's accounts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_api::{GetAccountsRequest, GetCurrencyRequest};
@@ -9,9 +10,12 @@ use epochal_protocol::{
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::canvass::Canvass;
 use crate::paging::{Page, Subject};
 use crate::transport::attempt::AttemptError;
-use crate::{Client, Error, VerifiedBalance};
+use crate::transport::connection::Connection;
+use crate::transport::unary;
+use crate::{Client, Error, Stage, VerifiedBalance};
 
 /// How many balances are read at once for a list.
 const READS_AT_ONCE: usize = 64;
@@ -55,21 +59,31 @@ impl Client {
         Ok(None)
     }
 
-    /// What one node says that an account's currency is, or `None` if it knows no such account. It is for a credential that may
-    /// only pay. Use it to check a currency that you expect, and never to choose the decimals of an amount.
+    /// What enough endpoints to vouch say that an account's currency is, or `None` if they know no such account. It is for a
+    /// credential that may only pay. Use it to check a currency that you expect, and never to choose the decimals of an amount.
     pub async fn unproved_currency_of(
         &self,
         account: AccountId,
         deadline: Duration,
     ) -> Result<Option<Currency>, Error> {
+        let admitted_at = self.admit(deadline).await?;
         let call = GetCurrencyRequest { account: account.0, min_position: self.min_position()?.0 };
-        let asked = self.ask(deadline, |connection| async move {
+        let attempt = |connection: Arc<Connection>| async move {
             let answer = connection.api()?.get_currency(call).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
-            let named = (!answer.currency.is_empty()).then(|| answer.currency.parse());
+            let named = (!answer.currency.is_empty()).then(|| answer.currency.parse::<Currency>());
             named.transpose().map_err(|_| AttemptError::Invalid("that is no currency's code".into()))
-        });
-        Ok(asked.await?.0)
+        };
+        let ask = |endpoint| async move {
+            Ok(unary::call(&self.pool().only(&endpoint), deadline, attempt).await?.0)
+        };
+        let agreed = |found: &Canvass<Option<Currency>>| {
+            found.answers.last().map(|it| it.1).filter(|last| found.is_agreed(|it| it == last))
+        };
+        let found = self.canvass(ask, |found| agreed(found).is_some()).await;
+        let reason = format!("the endpoints do not agree on the currency of account {account}");
+        let no_agreement = Error::Unknown { code: None, stage: Stage::NotSent, reason };
+        self.release(admitted_at, agreed(&found).ok_or(found.failure.unwrap_or(no_agreement)))
     }
 
     /// No later read of this client is older than this one.

@@ -49,6 +49,7 @@ mod books;
 #[cfg(feature = "transport")]
 mod bundler;
 #[cfg(feature = "transport")]
+mod canvass;
 mod client;
 #[cfg(feature = "transport")]
 mod directory;

@@ -33,7 +33,9 @@ async function make(client: epochal.Client, profile: epochal.Profile): Promise<e
     call.verb === "repeat"
       ? requestIn(call.file).fields
       : { sender: { client: 0 }, operation: await payment(client, { client: 0 }) };
-  const [folder, key] = [join(dirname(call.profile), "outbox"), await epochal.openProfileKey(profile)];
+  const [folder, own] = [join(dirname(call.profile), "outbox"), await epochal.openProfileKey(profile)];
+  const failing = { publicKey: own.publicKey, sign: () => Promise.reject(new Error(call.signer)) };
+  const key = call.signer ? failing : own;
   const outbox = new epochal.Outbox({ folder, network: client.network, key, sender });
   return client.submitOnce(outbox, call.key, operation, options);
 }

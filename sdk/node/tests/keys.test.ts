@@ -37,7 +37,8 @@ test("an external key signs in order, and its failure leaves no gap", async (t) 
   }
 
   key.failures.push(cause);
-  await assert.rejects(client.submitOnce(outbox, "outside", paying(order)), { name: "KeyUnusable", cause });
+  const unsigned = client.submitOnce(outbox, "outside", paying(order));
+  await assert.rejects(unsigned, { name: "OutcomeUnknown", cause });
   const keys = Array.from({ length: 20 }, (_, nth) => `outside${nth || ""}`);
   const receipts = await Promise.all(keys.map((each) => client.submitOnce(outbox, each, paying(order))));
   assert(receipts.every((each) => each.ok));

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import assert_unknown, Behaviour, Json, Serve
+from conftest import Behaviour, Json, Serve, assert_unknown
 from vectors import VECTORS, blob
 
 import epochal
@@ -155,7 +155,9 @@ def test_a_true_receipt_counts_only_for_its_own_request(serve: Serve) -> None:
         signer = epochal.Signer(client.light_client.network, epochal.SecretKey(bytes(32)), REQUEST.sender, 0)
         with pytest.raises(epochal.SequenceTaken):
             client.submit(signer.void(REQUEST.sequence))
-        assert_unknown(lambda: client.submit(signer.void(REQUEST.sequence + 1), deadline=1), "another sequence")
+        assert_unknown(
+            lambda: client.submit(signer.void(REQUEST.sequence + 1), deadline=1), "another sequence"
+        )
 
 
 def test_a_true_answer_to_another_question_is_no_answer(serve: Serve) -> None:

@@ -189,8 +189,9 @@ def test_an_outbox_signs_with_a_service_that_blocks_fails_and_calls_the_client(
     assert paid[0].entry.outcome == epochal.Done()
 
     service.error = ConnectionError("the service is down")
-    with pytest.raises(ConnectionError, match="service is down"):
+    with pytest.raises(OutcomeUnknown, match="service is down") as unknown:
         client.submit_once(outbox, "while it is down", payment)
+    assert unknown.value.__cause__ is service.error
     service.error = None
     assert client.submit_once(outbox, "while it is down", payment).entry.outcome == epochal.Done()
 
@@ -256,7 +257,7 @@ def pay():
     try:
         payment = epochal.Transfers.of([epochal.Transfer(0, 1, 1)])
         print(client.submit_once(outbox, "late", payment).entry.outcome)
-    except epochal.KeyUnusable as error:
+    except epochal.OutcomeUnknown as error:
         print(error)
 
 client = epochal.Client(epochal.Profile.read("epochal.toml"))

@@ -7,8 +7,7 @@ import uuid
 from dataclasses import replace
 from pathlib import Path
 
-import pytest
-from conftest import assert_unknown, Json, Localnet, Serve
+from conftest import Json, Localnet, Serve, assert_unknown
 from test_client import GENESIS, REQUEST, TRUE_HISTORY, validator
 
 import epochal

@@ -24,8 +24,8 @@ use self::payers::{Rights, check_payers};
 use self::register::{Name, Record, Register};
 use self::results::Results;
 use self::sending::{PARTS_AT_ONCE, Sending, Sent};
-use crate::batch::{self, Batch, Totals};
-use crate::exit::{self, Repeated, Unsettled};
+use crate::batch::{self, Batch, Payers, Totals};
+use crate::exit::{self, Repeated, Unpayable, Unsettled};
 use crate::output::Output;
 use crate::sending::{SigningArgs, nth_reference};
 use crate::session::Session;
@@ -125,20 +125,29 @@ impl Payroll {
             sent::record(Some(Unsettled::Unfinished));
         }
         let rights = Rights::read(session, &transfers, &payers, client).await?;
-        let check_new = || {
+        let check_new = |payers: &Payers| {
             let mut unsigned = Vec::new();
             for (part, transfers) in parts.iter().zip(transfers.chunks(MAX_TRANSFERS)) {
                 if !is_signed(part)? {
                     unsigned.extend_from_slice(transfers);
                 }
             }
-            check_payers(&unsigned, &payers, &rights, client).context(batch::unusable(&batch.path))
+            let checked = check_payers(&unsigned, payers, &rights, client);
+            checked.map_err(|why| Unpayable(why.to_string())).context(batch::unusable(&batch.path))
         };
-        let record = match register.begin(new, check_new, output) {
+        let begun = new.begun;
+        let record = match register.begin(new, || check_new(&payers), output) {
             // Another host may have begun it since the question, and so have spent the funds that it now lacks.
             Err(error) if !is_begun && exit::reason(&error).is_none() && !is_signed(&parts[0])? => {
                 let first = outbox.ask_ledger(&session.client, &parts[0].0, session.timeout).await?;
-                return Err(if first.is_some() { error.context(Unsettled::Unfinished) } else { error });
+                if first.is_some() {
+                    return Err(error.context(Unsettled::Unfinished));
+                }
+                // The funds were read before any question, and so perhaps from a node that lags.
+                if error.is::<Unpayable>() && check_new(&batch.payers(session).await?).is_ok() {
+                    return Err(error.context(Unsettled::KeyInDoubt));
+                }
+                return Err(error);
             }
             record => record?,
         };
@@ -162,9 +171,10 @@ impl Payroll {
 
         // Requests that are in flight together commit in any order, which matters if one brings what another pays out.
         let at_once = if transfers.iter().any(|it| payers.contains_key(&it.to)) { 1 } else { PARTS_AT_ONCE };
+        let (seal, deadline) = (seal.as_ref(), signing.deadline);
         let sending =
-            Sending { session, outbox: &outbox, parts: &parts, seal: seal.as_ref(), at_once, is_called_off };
-        let ended = sending.send(signing.deadline, &mut results, output).await;
+            Sending { session, outbox: &outbox, parts: &parts, seal, at_once, is_called_off, deadline };
+        let ended = sending.send(&mut results, output).await;
         session.save_progress()?;
         session.stop_on_conflict()?;
         register.update(&record, |record| {
@@ -179,19 +189,31 @@ impl Payroll {
         }
 
         let (paid, count, file) = (results.paid(), totals.count, self.results.display());
-        let mut value = totals_json(&totals);
-        (value["paid"], value["results"]) = (json!(paid), json!(self.results));
-        // As for one request, the receipts alone decide the exit status.
-        let shown = output.show(value, format!("Paid {paid} of {totals}. Each row's result is in {file}"));
-        if let Err(error) = shown {
-            output.remark(format_args!("{error:#}"));
+        let told = format!(
+            "{} of {count} transfer(s), for {}. Each row's result is in {file}",
+            paid.count,
+            paid.money()
+        );
+        let may_be_the_next = record.begun != begun && record.may_be_followed_by(batch);
+        if !may_be_the_next {
+            let mut value = totals_json(&totals);
+            (value["paid"], value["paid_totals"]) = (json!(paid.count), sums_json(&paid));
+            value["results"] = json!(self.results);
+            // As for one request, the receipts alone decide the exit status.
+            if let Err(error) = output.show(value, format!("Paid {told}")) {
+                output.remark(format_args!("{error:#}"));
+            }
         }
         // If this fails, the user must run it again, or next month's like file would only resume this one.
         register.update(&record, |record| {
             record.is_finished = true;
             Ok(())
         })?;
-        Ok(match paid {
+        if may_be_the_next {
+            return Err(Repeated::Payroll(format!("{record} has paid {told}")))
+                .context(Unsettled::EarlierPayroll);
+        }
+        Ok(match paid.count {
             0 => Err(Unsettled::Refused(results.first_refusal()).into()),
             made if made < count => Err(Unsettled::PartlyPaid { made, total: count }.into()),
             _ => Ok(()),
@@ -202,7 +224,7 @@ impl Payroll {
         let found = format!(
             "the log has these rows from a file of this name, as a finished payroll that paid {} of them, and each row's \
              result is in {}",
-            results.paid(),
+            results.paid().count,
             self.results.display()
         );
         anyhow::Error::new(Repeated::Payroll(found)).context(Unsettled::LikePayroll)
@@ -253,8 +275,12 @@ pub async fn preview(batch: &Batch, signing: SigningArgs, output: Output) -> Res
 }
 
 fn totals_json(totals: &Totals) -> Value {
+    json!({ "transfers": totals.count, "totals": sums_json(totals) })
+}
+
+fn sums_json(totals: &Totals) -> Value {
     let sums = BTreeMap::from_iter(totals.sums.iter().map(|(code, (sum, _))| (code, sum)));
-    json!({ "transfers": totals.count, "totals": serde_json::to_value(sums).ok() })
+    serde_json::to_value(sums).unwrap_or_default()
 }
 
 /// Refuses a short batch that is what an edit has left of an unfinished payroll.

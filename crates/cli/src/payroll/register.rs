@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail};
@@ -18,6 +18,8 @@ use crate::files;
 use crate::output::{Output, date};
 
 const LOCK_RETRY: Duration = Duration::from_millis(5);
+/// For how long a run from an untouched file is taken to mean the unfinished payroll. A daily one may use the same file.
+const SAME_RUN: Duration = Duration::from_secs(12 * 3600);
 
 /// What tells one payroll from the next.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +63,9 @@ pub struct Record {
     /// Of the transfers and not of the file's bytes, so saving it in another way changes nothing.
     digest: String,
     pub begun: Time,
+    /// When its file had last been written.
+    #[serde(default)]
+    written: Option<SystemTime>,
     /// Whether a run has reported every row's result.
     pub is_finished: bool,
     /// Whether it is finished only here, because another folder went on from other rows.
@@ -190,11 +195,22 @@ impl Record {
             payer,
             digest,
             begun,
+            written: batch.written,
             is_finished: false,
             is_superseded: false,
             is_sure_of_end: true,
             results: BTreeSet::new(),
         }
+    }
+
+    /// Whether a run from this file may be meant as the next payroll of its name, and not as this one again.
+    pub fn may_be_followed_by(&self, batch: &Batch) -> bool {
+        let begun = SystemTime::UNIX_EPOCH + Duration::from_micros(self.begun.0);
+        let is_rewritten = match self.written {
+            Some(_) => batch.written != self.written,
+            None => batch.written.is_none_or(|written| written > begun),
+        };
+        matches!(self.name, Name::File(_)) && (is_rewritten || epochal_client::now() > self.begun + SAME_RUN)
     }
 
     /// Fails if this payroll must not run, given an earlier one.

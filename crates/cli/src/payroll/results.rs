@@ -10,7 +10,7 @@ use epochal_protocol::limits::MAX_TRANSFERS;
 use epochal_protocol::{Outcome, PaymentId, Refusal, Transfer};
 
 use super::register::Record;
-use crate::batch::{Batch, Payers};
+use crate::batch::{Batch, Payers, Totals};
 use crate::files::{self, Draft};
 use crate::output::reference_cell;
 
@@ -90,8 +90,8 @@ impl<'a> Results<'a> {
         self.fates.len()
     }
 
-    pub fn paid(&self) -> usize {
-        self.fates.iter().filter(|fate| matches!(fate, Fate::Paid(_))).count()
+    pub fn paid(&self) -> Totals {
+        Totals::of(self.transfers, self.payers, |nth| matches!(self.fates[nth], Fate::Paid(_)))
     }
 
     /// Why the first row that was refused for a reason of its own was refused.

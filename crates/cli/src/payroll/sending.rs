@@ -25,6 +25,8 @@ pub struct Sending<'a> {
     pub at_once: usize,
     /// Whether some part is already known to have been called off.
     pub is_called_off: bool,
+    /// This run's own deadline.
+    pub deadline: Option<Time>,
 }
 
 #[derive(PartialEq)]
@@ -40,15 +42,9 @@ impl Sending<'_> {
     ///
     /// A part is signed with the earliest deadline of this run and of the parts before it. A user can void only what has been
     /// signed, so after a call-off that is long past.
-    pub async fn send(
-        &self,
-        mut until: Option<Time>,
-        results: &mut Results<'_>,
-        output: Output,
-    ) -> Result<Sent> {
-        let Self { session: Session { client, timeout, .. }, outbox, parts, at_once, seal, is_called_off } =
-            *self;
-        until = if is_called_off { LONG_PAST } else { until };
+    pub async fn send(&self, results: &mut Results<'_>, output: Output) -> Result<Sent> {
+        let Self { session: Session { client, timeout, .. }, outbox, parts, at_once, seal, .. } = *self;
+        let mut until = if self.is_called_off { LONG_PAST } else { self.deadline };
         // The first part goes alone, so that its key tells any host whether the payroll was begun.
         self.settle(&[0], &mut until, results).await?;
         if let Some((key, operation)) = seal {
@@ -86,6 +82,7 @@ impl Sending<'_> {
     ) -> Result<()> {
         let Self { session: Session { client, timeout, .. }, outbox, parts, .. } = *self;
         let parts = group.iter().map(|&nth| &parts[nth]);
+        try_join_all(parts.clone().map(|(key, operation)| self.stop_if_abandoned(key, operation))).await?;
         try_join_all(parts.clone().map(|(key, _)| outbox.recall(client, key, *timeout))).await?;
         let used = outbox.catch_up(client, *timeout).await?;
         for (key, operation) in parts.clone() {
@@ -107,5 +104,19 @@ impl Sending<'_> {
             }
         }
         Ok(failure.map_or(Ok(()), Err)?)
+    }
+
+    /// A part that was signed keeps its deadline, even if it must be signed again. So once this run's has passed, the part's key is
+    /// called off, unless it has been used.
+    async fn stop_if_abandoned(&self, key: &str, operation: &Operation) -> Result<()> {
+        let Self { session: Session { client, timeout, .. }, outbox, deadline, .. } = *self;
+        if deadline.is_some_and(|deadline| deadline <= epochal_client::now())
+            && outbox
+                .stored(key, operation)?
+                .is_some_and(|it| it.deadline().is_none() || it.deadline() > deadline)
+        {
+            outbox.call_off(client, key, *timeout).await?;
+        }
+        Ok(())
     }
 }

@@ -51,6 +51,9 @@ pub struct ImportArgs {
     /// Each other network of which these outboxes have keys is one from whose export this network descends
     #[arg(long)]
     earlier_networks: bool,
+    /// Go on although the history of up to this many sequences is waived. A key of theirs that no outbox has can pay twice
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    give_up: u64,
     #[command(flatten)]
     signing: SenderArgs,
 }
@@ -99,7 +102,7 @@ impl ImportArgs {
             let outbox = Outbox::new(&own, session.client.network().id(), draft.key.clone(), draft.sender);
             let folders = self.find_folders(&outbox, own, draft.sender).context("nothing was imported")?;
             match outbox.import(&session.client, &folders, session.timeout).await {
-                Err(error @ OutboxError::NeedsUpgrade(_)) => Err(error).context("nothing was imported"),
+                Err(error @ OutboxError::NeedsUpgrade(_)) => Err(error).context("the import cannot end"),
                 found => found.context(Unsettled::Incomplete),
             }
         };
@@ -109,7 +112,7 @@ impl ImportArgs {
 
     /// The import cannot be taken back, so it does not guess at a folder that seems to be the wrong one.
     fn find_folders(&self, outbox: &Outbox, own: PathBuf, sender: Sender) -> Result<OldFolders> {
-        let mut found = OldFolders::default();
+        let mut found = OldFolders { give_up: self.give_up, ..OldFolders::default() };
         let mut find = |folder: &PathBuf| {
             let real = folder.canonicalize().with_context(|| format!("cannot read {}", folder.display()))?;
             outbox

@@ -33,6 +33,8 @@ use crate::{files, keygen, receipt, sent, signed_file};
 const MAX_RACES: usize = 16;
 /// The field that marks the file of a request which was signed under an idempotency key.
 const KEYED: &str = "has_idempotency_key";
+/// The field that marks a file which was signed after the sender's import, on a network that needs one.
+const IMPORTED: &str = "is_after_import";
 const NO_SIGNER: &str = "say who signs, with --as NUMBER";
 /// How long a return waits before it looks again whether the lowest unused sequence is free.
 const FLOOR_RETRY: Duration = Duration::from_millis(100);
@@ -171,6 +173,7 @@ impl SigningArgs {
             };
             return self.network.settle(output, settle).await;
         };
+        let mut is_after_import = false;
         let request = match (self.known_network()?, self.sequence) {
             (Some(network), Some(sequence)) => draft.sign(network, sequence)?,
             (None, Some(sequence)) => {
@@ -178,9 +181,20 @@ impl SigningArgs {
                     .session(async |session| draft.sign(session.client.network().id(), sequence))
                     .await?
             }
-            (_, None) => self.network.session(async |session| draft.sign_for_later(session).await).await?,
+            (_, None) => {
+                let sign = async |session: &Session| {
+                    is_after_import = self.idempotency_key.is_some()
+                        && !session.client.has_always_kept_keys(sender, session.timeout).await?;
+                    draft.sign_for_later(session).await
+                };
+                self.network.session(sign).await?
+            }
         };
-        files::Json::REQUEST.write(path, &request_file(&request, self.idempotency_key.is_some()))?;
+        let mut file = request_file(&request, self.idempotency_key.is_some());
+        if is_after_import {
+            file[IMPORTED] = true.into();
+        }
+        files::Json::REQUEST.write(path, &file)?;
         let text = format!(
             "Signed: {}\nSend it with `epochal submit {}`",
             output::summary(&request),
@@ -518,20 +532,38 @@ fn request_file(request: &Request, is_keyed: bool) -> Value {
     file
 }
 
-/// Also returns whether it was signed under an idempotency key.
-fn read_request(path: &Path) -> Result<(Request, bool)> {
-    let is_keyed = Cell::new(false);
-    let is_true = |request: &Request, field: &str, value: &Value| match field {
-        KEYED => {
-            is_keyed.set(true);
-            *value == true
-        }
-        _ => field == "says" && *value == json!(request),
-    };
-    let request = signed_file::read(path, "request", |bytes| Ok(Request::parse(bytes.into())?), is_true);
-    let request = request.context("nothing was sent")?;
-    let is_keyed = is_keyed.get() || request.tag().is_some();
-    Ok((request, is_keyed))
+/// What a file of [`request_file`] holds.
+struct SignedFile {
+    request: Request,
+    is_keyed: bool,
+    is_after_import: bool,
+}
+
+impl SignedFile {
+    fn read(path: &Path) -> Result<Self> {
+        let (is_keyed, is_after_import) = (Cell::new(false), Cell::new(false));
+        let is_true = |request: &Request, field: &str, value: &Value| match field {
+            KEYED | IMPORTED => {
+                if field == KEYED { &is_keyed } else { &is_after_import }.set(true);
+                *value == true
+            }
+            _ => field == "says" && *value == json!(request),
+        };
+        let request = signed_file::read(path, "request", |bytes| Ok(Request::parse(bytes.into())?), is_true);
+        let request = request.context("nothing was sent")?;
+        let is_keyed = is_keyed.get() || request.tag().is_some();
+        Ok(Self { request, is_keyed, is_after_import: is_after_import.get() })
+    }
+
+    /// Whether the ledger would know if the request's key had paid. An earlier release may have signed it before the import.
+    async fn is_guarded(&self, session: &Session) -> Result<bool> {
+        let (sender, network) = (self.request.id().sender, session.client.network().id());
+        let outbox = session.profile.as_deref().and_then(|profile| profile::outbox_beside(profile).ok());
+        Ok(self.request.tag().is_some()
+            && (self.is_after_import
+                || outbox.is_some_and(|outbox| Outbox::knows_all_keys_are_kept(&outbox, network, sender))
+                || session.client.has_always_kept_keys(sender, session.timeout).await?))
+    }
 }
 
 fn verdict(saved: &VerifiedReceipt, output: Output) -> Result<()> {
@@ -561,16 +593,23 @@ pub struct SubmitArgs {
 
 impl SubmitArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let (request, is_keyed) = read_request(&self.file)?;
+        let file = SignedFile::read(&self.file)?;
+        let (request, is_keyed) = (&file.request, file.is_keyed);
         // It may have been sent before, so a failure even to connect leaves it in doubt.
         sent::record(Some(Unsettled::Unknown(self.file.clone())));
         let resend = async |session: &Session| {
-            // The ledger cannot guard a key that has no tag, so such a request may only fetch a receipt.
-            if is_keyed && request.tag().is_none() {
+            // A request whose key the ledger cannot guard may only fetch a receipt, and no void shows that such a key has not paid.
+            let is_unguarded = is_keyed && !file.is_guarded(session).await?;
+            if is_unguarded {
                 let taker = session.client.receipt(request.id(), session.timeout).await?;
-                ensure!(taker.is_some(), Unsettled::Untagged);
+                ensure!(taker.is_some(), Unsettled::Unguarded);
             }
-            let saved = first_outcome(session, &request).await?;
+            let saved = match first_outcome(session, request).await {
+                Err(error) if is_unguarded && matches!(error.downcast_ref(), Some(Error::CalledOff(_))) => {
+                    bail!(Unsettled::KeyIsLive)
+                }
+                saved => saved?,
+            };
             Ok(Settled { saved, kept_at: self.file.clone(), is_temporary: false, before: None })
         };
         self.network.settle(output, resend).await.map_err(|error| match error.downcast_ref() {

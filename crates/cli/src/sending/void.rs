@@ -6,7 +6,7 @@ use epochal_protocol::{KeyTag, Operation, Outcome, Request, Sender, Sequence};
 
 use super::{SenderArgs, Settled, keep_and_submit};
 use crate::exit::{NotVoided, Unsettled};
-use crate::output::Output;
+use crate::output::{Output, quoted};
 use crate::receipt;
 use crate::session::Session;
 
@@ -43,34 +43,37 @@ impl VoidArgs {
         receipt::show(&first.receipt(), output).context(Unsettled::KeyInDoubt)
     }
 
+    /// The void is plain, so that it stops whatever any host has signed under the sequence. This folder's keys then end by tag.
     async fn void_sequence(&self, sequence: Sequence, output: Output) -> Result<()> {
         let draft = self.signing.void_of(self.sender)?;
         let void = async |session: &Session| {
             let outbox = draft.outbox(session)?;
-            let plain = draft.sign(session.client.network().id(), sequence)?;
             let keyed = outbox.signed_under(sequence).unwrap_or_else(|error| {
                 output
                     .remark(format_args!("This voids only the sequence, and no idempotency key ({error})."));
                 Vec::new()
             });
-            // A kill can leave two keys under one sequence, and a plain void is meant for both.
-            let settled = match &keyed[..] {
-                [(key, stored)] if is_taken_by_import(session, key, stored).await? => {
-                    let first = outbox.call_off(&session.client, key, session.timeout).await;
-                    let first = first.context(Unsettled::Incomplete)?;
-                    ensure!(first.request().operation() == Operation::Void, used_by(first.request()));
-                    return keep_and_submit(session, first.request(), None).await;
-                }
-                [(_, stored)] => {
-                    take_sequence(session, &outbox.void_of(stored)?.unwrap_or(plain), Some(stored)).await?
-                }
-                _ => take_sequence(session, &plain, None).await?,
-            };
+            if let [(key, stored)] = &keyed[..]
+                && is_taken_by_import(session, key, stored).await?
+            {
+                let first = outbox.call_off(&session.client, key, session.timeout).await;
+                let first = first.context(Unsettled::Incomplete)?;
+                ensure!(first.request().operation() == Operation::Void, used_by(first.request()));
+                output.remark(format_args!("Only the idempotency key {key:?} is called off."));
+                return keep_and_submit(session, first.request(), None).await;
+            }
+            let plain = draft.sign(session.client.network().id(), sequence)?;
+            let settled = take_sequence(session, &plain, &keyed).await?;
             let mut failure = None;
+            // A kill can leave two keys under one sequence.
             for (key, _) in keyed {
                 let first =
                     outbox.end_key(&session.client, &key, settled.saved.clone(), session.timeout).await;
-                if !first.as_ref().is_ok_and(|first| first.request().operation() == Operation::Void) {
+                if first.as_ref().is_ok_and(|first| first.request().operation() == Operation::Void) {
+                    output.remark(format_args!(
+                        "The idempotency key {key:?} had that sequence, and is called off."
+                    ));
+                } else {
                     failure = Some(first);
                 }
             }
@@ -102,23 +105,30 @@ fn used_by(first: &Request) -> anyhow::Error {
         ))
 }
 
-/// Sends the void. An earlier one is as good, unless it was late, or was meant for another key than the `stored` request's.
-async fn take_sequence(session: &Session, void: &Request, stored: Option<&Request>) -> Result<Settled> {
+/// Sends the void. An earlier one is as good, unless it was late or was meant for just one key.
+///
+/// If the sequence is gone, no `keyed` request is called off in its place, since the user may mean another host's.
+async fn take_sequence(session: &Session, void: &Request, keyed: &[(String, Request)]) -> Result<Settled> {
     let answer = keep_and_submit(session, void, None).await;
     let Some(Error::SequenceTaken(taken)) = answer.as_ref().err().and_then(|error| error.downcast_ref())
     else {
         return answer;
     };
     let (taker, time) = (taken.request(), taken.entry.time);
-    let is_as_good = match stored {
-        Some(stored) => taker.calls_off(stored, time),
-        None => {
-            taker.operation() == Operation::Void && taker.deadline().is_none_or(|deadline| time < deadline)
-        }
+    let is_void = taker.operation() == Operation::Void && !taker.only_asks_at(time);
+    let what = match taken.outcome() {
+        _ if is_void && taker.tags().next().is_none() => return keep_and_submit(session, taker, None).await,
+        _ if is_void => "the void of one idempotency key, which stops no other",
+        Outcome::Fenced(_) => "a fence",
+        _ => "another request",
     };
-    if is_as_good {
-        return keep_and_submit(session, taker, None).await;
-    }
-    let what = if matches!(taken.outcome(), Outcome::Fenced(_)) { "a fence" } else { "another request" };
-    bail!(NotVoided(what, taken.entry.position))
+    let is_live = |(_, stored): &&(String, Request)| stored != taker && !taker.calls_off(stored, time);
+    let advice = keyed.iter().filter(is_live).map(|(key, _)| match key.contains('\0') {
+        true => "; a payroll of this outbox had it, so abandon that with a --deadline that has passed".into(),
+        false => format!(
+            "; this outbox had it for a key that can still pay, unless you run `epochal void --idempotency-key {}`",
+            quoted(key)
+        ),
+    });
+    bail!(NotVoided(what, taken.entry.position, advice.collect()))
 }

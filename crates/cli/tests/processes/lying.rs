@@ -4,13 +4,16 @@ use std::fs;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use epochal_api::problem::Code;
-use epochal_api::{CheckpointsResponse, Problem, ReceiptBatch, ReceiptResponse, StatusResponse};
+use epochal_api::{
+    CheckpointsResponse, CurrencyResponse, Problem, ReceiptBatch, ReceiptResponse, StatusResponse,
+};
 use epochal_node::Home;
-use epochal_protocol::{CertifiedCheckpoint, CommitProof, Epoch, Operation, codec};
+use epochal_protocol::{AccountId, CertifiedCheckpoint, CommitProof, Epoch, Operation, codec};
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
@@ -219,4 +222,26 @@ fn one_inviting_bank_cannot_anchor_a_newcomer_to_a_committee_whose_keys_have_ret
     assert_eq!(json!(anchor.checkpoint.digest()), recent);
     let profile = fs::read_to_string(cluster.path().join("node-1/epochal.toml")).unwrap();
     assert!(profile.contains(recent.as_str().unwrap()), "{profile}");
+}
+
+/// S5009. A credential that only pays gets no proof of an account's currency.
+#[test]
+fn one_endpoint_cannot_deny_an_account_or_change_its_currency() {
+    let cluster = Cluster::running(&[1000], "");
+    let client = cluster.client([0]);
+    for said in ["", "USD"] {
+        let lie = move |method: &str, message| match method {
+            "GetCurrency" => rewrite(message, |answer: &mut CurrencyResponse| answer.currency = said.into()),
+            _ => message,
+        };
+        let liar = proxy::serve(&cluster.runtime, cluster.endpoint(0), |_| Duration::ZERO, lie);
+        client.set_endpoints(vec![
+            liar,
+            cluster.endpoint(0),
+            proxy::start(&cluster, 0, |_, message| message),
+        ]);
+        let currency =
+            |id| cluster.runtime.block_on(client.unproved_currency_of(AccountId(id), DEADLINE)).unwrap();
+        assert_eq!((currency(0), currency(9999)), ("EUR".parse().ok(), None));
+    }
 }

@@ -123,7 +123,7 @@ fn a_payroll_that_is_killed_again_and_again_pays_each_row_once() {
     }
     cluster.kill(0);
     kill_at(&cluster, PAY, 128);
-    cluster.fails(PAY, 5, "Paid 200000 of 200001 transfer(s), for 2005.00 EUR");
+    cluster.fails(PAY, 5, "Paid 200000 of 200001 transfer(s), for 2000.00 EUR");
     assert_eq!(paid(&cluster), ROWS as u64);
 
     let results = fs::read_to_string(cluster.path().join("payroll.results.csv")).unwrap();
@@ -155,7 +155,8 @@ fn a_file_that_was_edited_or_renamed_after_a_kill_is_refused() {
         cluster.fails(&format!("transfer --batch {name} {options}"), status, cause);
     }
     save(&cluster, "payroll.csv", 200_000, "0,1,1.0\r\n,,");
-    cluster.succeeds(PAY);
+    // Saving it in another way changes no row, but next month's like file would look the same.
+    cluster.fails(PAY, 4, "has paid 200001 of 200001 transfer(s)");
     assert_eq!(paid(&cluster), 200_100);
 }
 

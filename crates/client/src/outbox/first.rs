@@ -124,11 +124,18 @@ impl Outbox {
         void: VerifiedReceipt,
         timeout: Duration,
     ) -> Result<VerifiedReceipt, OutboxError> {
-        if void.request().tag().is_some() {
-            return Ok(client.first_receipt(void, timeout).await?);
+        let first = match void.request().tag() {
+            Some(_) => client.first_receipt(void, timeout).await?,
+            None => void,
+        };
+        if first.request().operation() != Operation::Void {
+            return Ok(first);
         }
-        self.get_ready(client, timeout).await?;
-        if let Some(first) = self.receipt_of_half(client, idempotency_key, timeout).await? {
+        // A void proves nothing until the import has ended, since the key may have paid with no tag.
+        if let Some(paid) = self.receipt_of_half(client, idempotency_key, timeout).await? {
+            return Ok(paid);
+        }
+        if first.request().tag().is_some() {
             return Ok(first);
         }
         let void = self.send_void(client, tag_of(idempotency_key), None, timeout).await?;
@@ -175,18 +182,25 @@ impl Outbox {
         answer: Result<VerifiedReceipt, Error>,
         timeout: Duration,
     ) -> Result<VerifiedReceipt, OutboxError> {
-        let first = match answer {
+        let mut first = match answer {
             Ok(own) => client.first_receipt(own, timeout).await?,
             Err(Error::SequenceTaken(taker)) if is_order_of(idempotency_key, taker.request()) => {
                 client.first_receipt(*taker, timeout).await?
             }
-            Err(Error::CalledOff(void)) => self.end_key(client, idempotency_key, *void, timeout).await?,
+            Err(Error::CalledOff(void)) => *void,
             Err(error) => return Err(error.into()),
         };
+        let is_void = |first: &VerifiedReceipt| {
+            first.request().operation() == Operation::Void && sent.operation() != Operation::Void
+        };
+        if is_void(&first) {
+            first = self.end_key(client, idempotency_key, first, timeout).await?;
+        }
+        self.questions.lock().free_keys.remove(idempotency_key);
         if first.request() == sent {
             return Ok(first);
         }
-        if first.request().operation() == Operation::Void && sent.operation() != Operation::Void {
+        if is_void(&first) {
             return Err(Error::CalledOff(first.into()).into());
         }
         self.adopt(idempotency_key, first.request(), timeout)?;

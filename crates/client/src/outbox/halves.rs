@@ -16,6 +16,10 @@ use crate::{Client, VerifiedReceipt};
 /// The first 8 bytes of a key's tag.
 pub type Half = [u8; 8];
 
+pub fn half_of(idempotency_key: &str) -> Half {
+    *tag_of(idempotency_key).0.first_chunk().expect("a tag has 16 bytes")
+}
+
 /// The tag that stands for every key with this half.
 pub fn tag_of_half(half: Half) -> KeyTag {
     KeyTag([half, *b"\0\0\0\0half"].concat().try_into().expect("two halves are a tag"))
@@ -40,24 +44,24 @@ impl Outbox {
         Ok(())
     }
 
-    /// Whether the key is known to have no half on the ledger. Whoever stored a request with its tag has seen to that.
+    /// Whether the key is known to have no half on the ledger. A stored request shows nothing, since an earlier release may have
+    /// signed it without asking.
     pub(super) fn is_free_of_halves(&self, idempotency_key: &str) -> Result<bool, OutboxError> {
-        Ok(self.check_is_ready()? == Kept::Whole
-            || self.questions.lock().free_keys.contains(idempotency_key)
-            || self.read_sound(&self.path_of(idempotency_key)?)?.is_some_and(|it| it.tag().is_some()))
+        Ok(self.check_is_ready()? == Kept::Whole || self.questions.lock().free_keys.contains(idempotency_key))
     }
 
-    /// The receipt of the old request with this key's half, which the folder then holds. The folder must be ready.
+    /// The receipt of the old request with this key's half, which the folder then holds. It fails until the import has ended.
     pub(super) async fn receipt_of_half(
         &self,
         client: &Client,
         idempotency_key: &str,
         timeout: Duration,
     ) -> Result<Option<VerifiedReceipt>, OutboxError> {
+        self.get_ready(client, timeout).await?;
         if self.is_free_of_halves(idempotency_key)? {
             return Ok(None);
         }
-        let tag = tag_of_half(*tag_of(idempotency_key).0.first_chunk().expect("a tag has 16 bytes"));
+        let tag = tag_of_half(half_of(idempotency_key));
         let question = self.send_void(client, tag, Some(long_ago()), timeout).await.map_err(unasked)?;
         if !matches!(question.outcome(), Outcome::Repeated { .. }) {
             return Ok(None);

@@ -19,9 +19,10 @@ use epochal_protocol::{
 use futures_util::future::{join_all, try_join_all};
 
 use super::first::{is_order_of, long_ago};
-use super::halves::{Half, tag_of_half};
-use super::past::{Past, check_is_waived};
-use super::readiness::Kept;
+use super::halves::{Half, half_of, tag_of_half};
+use super::lost::check_are_lost;
+use super::past::Past;
+use super::readiness::{Kept, check_has_no_book};
 use super::{
     BARRIER, Outbox, OutboxError, Races, is_absent, key_of, lines, reference_of, reserved_in, reserved_text,
     tag_of,
@@ -45,6 +46,8 @@ pub struct OldFolders {
     pub earlier: Vec<PathBuf>,
     /// Those with old keys for a network that may be earlier, or unrelated. They are imported only if you move them to `earlier`.
     pub doubtful: Vec<PathBuf>,
+    /// How many sequences may stay unread because their history is waived. **A key of theirs that no folder has can pay twice.**
+    pub give_up: u64,
 }
 
 /// What an import has found among the requests that have no tag.
@@ -100,19 +103,20 @@ struct Reading {
     top: u64,
     end: u64,
     left_out: u64,
-    unread: u64,
 }
 
 impl Reading {
     fn parse(line: &str) -> Option<Self> {
         let mut numbers = line.strip_prefix("log ")?.split(' ');
         let mut next = || numbers.next()?.parse().ok();
-        Some(Self { top: next()?, end: next()?, left_out: next()?, unread: next()? })
+        let read = Self { top: next()?, end: next()?, left_out: next()? };
+        // The last number counts what was unread. History may have come back since, so such a line saves no work.
+        (next()? == 0).then_some(read)
     }
 
     fn line(self) -> String {
-        let Self { top, end, left_out, unread } = self;
-        lines::checked(&format!("log {top} {end} {left_out} {unread}"))
+        let Self { top, end, left_out } = self;
+        lines::checked(&format!("log {top} {end} {left_out} 0"))
     }
 }
 
@@ -181,6 +185,7 @@ impl Outbox {
             reserved: BTreeSet::new(),
             progress: File::options().append(true).create(true).open(&path)?,
             called_off: Vec::new(),
+            voided: Vec::new(),
             found: Imported::default(),
         };
         for folder in folders.own.iter().chain([&self.folder]) {
@@ -213,11 +218,28 @@ impl Outbox {
             Err(_) => self.declared(client, timeout).await?,
         };
         let kept = match declared {
+            // No folder asks about a half any more.
+            Some(Kept::Whole) => {
+                run.found.used_twice.append(&mut run.voided);
+                Kept::Whole
+            }
             Some(kept) => kept,
-            None if tags == TagsKept::Always => Kept::Whole,
-            None => run.enter_halves(used.next.max(used.floor).0, &given, read_before).await?,
+            None => {
+                if tags != TagsKept::Always {
+                    run.enter_halves(used.next.max(used.floor).0, &given, read_before).await?;
+                }
+                if run.found.left_out == 0 && run.voided.is_empty() { Kept::Whole } else { Kept::SomeByHalf }
+            }
         };
-        self.declare_all_imported(client, kept, timeout).await?;
+        if run.found.unread > folders.give_up {
+            return Err(OutboxError::NeedsUpgrade(format!(
+                "the history of {0} sequences is waived, so a key of theirs could pay again unless one of these outboxes has \
+                 it; look for any other outbox, and then give up the rest with `--give-up {0}`",
+                run.found.unread
+            )));
+        }
+        check_has_no_book(&self.declare_all_imported(client, kept, timeout).await?)?;
+        self.write_ready(kept, timeout)?;
         // Another import may have removed it.
         let _ = fs::remove_file(path);
         Ok(run.found)
@@ -278,6 +300,8 @@ struct Run<'a> {
     reserved: BTreeSet<Sequence>,
     progress: File,
     called_off: Vec<Old>,
+    /// The keys that had settled, and whose tags a void has taken since. Only their halves could be entered.
+    voided: Vec<UsedTwice>,
     found: Imported,
 }
 
@@ -307,17 +331,26 @@ impl Run<'_> {
         self.enter(unknown.iter().map(|old| (old, old.tag(), naming(UNREAD)(old))).collect()).await?;
 
         let mut names = Vec::from_iter(done.iter().chain(&unknown).map(Old::name));
+        let mut voided = Vec::new();
         for (old, rival) in join_all(receipts.into_iter().map(|(old, saved)| self.rival_of(old, saved))).await
         {
-            match rival {
-                // It stays out of the file, so that a rerun reports it too.
-                Some(first) => self.found.used_twice.push(UsedTwice {
-                    idempotency_key: old.key.clone(),
-                    sequences: [first, old.request.id().sequence],
-                }),
-                None => names.push(old.name()),
+            // A key with a rival stays out of the file, so that a rerun deals with it too.
+            let Some(first) = rival else {
+                names.push(old.name());
+                continue;
+            };
+            let sequences = [first.id().sequence, old.request.id().sequence];
+            let clash = UsedTwice { idempotency_key: old.key.clone(), sequences };
+            if first.operation() == Operation::Void {
+                voided.push(old);
+                self.voided.push(clash);
+            } else {
+                self.found.used_twice.push(clash);
             }
         }
+        // An earlier release has called these off, unaware that they had paid. A folder asks about a half before it believes a void.
+        let by_half = |old: &Old| ((), tag_of_half(half_of(&old.key)), naming(0)(old));
+        self.enter(voided.into_iter().map(by_half).collect()).await?;
         let text = String::from_iter(names.iter().map(|name| lines::checked(name)));
         Ok(self.progress.write_all(text.as_bytes())?)
     }
@@ -346,7 +379,11 @@ impl Run<'_> {
             Err(
                 Error::Unknown { code: Some(Code::HistoryMissing), .. }
                 | Error::Declined { code: Code::HistoryMissing, .. },
-            ) => return Ok(check_is_waived(self.client, self.timeout).await.map(|()| Fate::Unknown)?),
+            ) => {
+                let RequestId { sender, sequence } = request.id();
+                check_are_lost(self.client, sender, &[sequence.0], self.timeout).await?;
+                return Ok(Fate::Unknown);
+            }
             Err(error) => return Err(error.into()),
         };
         let (taker, time) = (taker.request(), taker.entry.time);
@@ -366,10 +403,9 @@ impl Run<'_> {
         top: u64,
         given: &HashSet<(Sequence, Half)>,
         mut before: Option<Reading>,
-    ) -> Result<Kept, OutboxError> {
+    ) -> Result<(), OutboxError> {
         let Self { outbox: &Outbox { sender, .. }, client, timeout, .. } = *self;
-        let mut past =
-            Past { client, sender, timeout, end: top, unread: 0, fenced: None, are_gaps_waived: false };
+        let mut past = Past { client, sender, timeout, end: top, unread: 0, fenced: None, waived: None };
         while past.end > 0 {
             let mut halves = past.read_on().await?;
             halves.retain(|it| !given.contains(it) && before.is_none_or(|read| it.0.0 >= read.top));
@@ -379,16 +415,16 @@ impl Run<'_> {
             ))
             .await?;
             if let Some(read) = before.take_if(|read| past.end <= read.top) {
-                (past.end, past.unread, past.fenced) = (read.end, past.unread.max(read.unread), None);
+                (past.end, past.fenced) = (read.end, None);
                 self.found.left_out += read.left_out;
             }
-            if before.is_none() {
-                let read = Reading { top, end: past.end, left_out: self.found.left_out, unread: past.unread };
+            if before.is_none() && past.unread == 0 {
+                let read = Reading { top, end: past.end, left_out: self.found.left_out };
                 self.progress.write_all(read.line().as_bytes())?;
             }
         }
         self.found.unread = past.unread;
-        Ok(if self.found.left_out == 0 { Kept::Whole } else { Kept::SomeByHalf })
+        Ok(())
     }
 
     /// Sends each operation with its deadline and its tag, and returns the receipts in any order.
@@ -410,7 +446,11 @@ impl Run<'_> {
             for (each, answer) in std::mem::take(&mut waiting).into_iter().zip(answers) {
                 match answer {
                     Err(Error::SequenceTaken(_) | Error::CalledOff(_)) => waiting.push(each),
-                    answer => entered.push((each.0, answer?)),
+                    answer => {
+                        let saved = answer?;
+                        check_has_no_book(&saved)?;
+                        entered.push((each.0, saved));
+                    }
                 }
             }
             if waiting.is_empty() {
@@ -430,17 +470,12 @@ impl Run<'_> {
         taken
     }
 
-    /// The sequence of another order that the ledger has under the key, as far as that can be read.
-    async fn rival_of<'a>(&self, old: &'a Old, saved: VerifiedReceipt) -> (&'a Old, Option<Sequence>) {
+    /// Another request that the ledger has under the key, as far as that can be read.
+    async fn rival_of<'a>(&self, old: &'a Old, saved: VerifiedReceipt) -> (&'a Old, Option<Request>) {
         if !matches!(saved.outcome(), Outcome::Repeated { .. }) {
             return (old, None);
         }
         let first = self.client.first_receipt(saved, self.timeout).await.ok();
-        (
-            old,
-            first
-                .map(|first| first.request().id().sequence)
-                .filter(|first| *first != old.request.id().sequence),
-        )
+        (old, first.map(|first| first.request().clone()).filter(|first| first.id() != old.request.id()))
     }
 }

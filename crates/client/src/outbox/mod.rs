@@ -14,6 +14,7 @@ mod halves;
 mod import;
 mod likeness;
 mod lines;
+mod lost;
 mod past;
 mod patience;
 mod races;
@@ -48,6 +49,8 @@ const MAX_KEY_BYTES: usize = 100;
 const BARRIER: &str = "imported\n";
 
 /// Why an outbox has no receipt. After any of these, it is safe to call again with the same key.
+///
+/// Another process or host may have paid the key, so only an error that [is final](Self::is_final) says that the order is not paid.
 #[derive(Debug, thiserror::Error)]
 pub enum OutboxError {
     /// A call failed. If the request had been sent, it may yet settle.
@@ -68,7 +71,7 @@ pub enum OutboxError {
     /// The idempotency key cannot be used.
     #[error(transparent)]
     Malformed(#[from] Malformed),
-    /// The operation is malformed, or the signing key failed.
+    /// The operation is malformed, or the signing key failed. Another host's may work, so the key may have paid all the same.
     #[error(transparent)]
     Sign(#[from] SignError),
     /// The folder cannot be read, written or locked. Another call may have paid the key, or be paying it, so do not use a new one.
@@ -77,6 +80,17 @@ pub enum OutboxError {
 }
 
 impl OutboxError {
+    /// Whether no host has carried this order out under this key, and none ever will. After any other error, use no new key.
+    pub fn is_final(&self) -> bool {
+        matches!(
+            self,
+            Self::Call(Error::CalledOff(_))
+                | Self::KeyReused(_)
+                | Self::Malformed(_)
+                | Self::Sign(SignError::Malformed(_))
+        )
+    }
+
     fn elsewhere(file: &Path) -> Self {
         Self::InDoubt(format!(
             "{} shows that it was used on another network, whose payments an export may have brought here; only if that \
@@ -113,7 +127,7 @@ pub enum Pick {
 struct Questions {
     /// The sequences that its voids have taken. No folder stores a void, so nothing else keeps its calls from racing for one.
     sequences: BTreeSet<Sequence>,
-    /// The keys that are not yet signed, and whose halves the ledger does not have. Only an import enters one, so that stays so.
+    /// The keys that have no outcome yet, and whose halves the ledger does not have. Only an import enters one, so that stays so.
     free_keys: HashSet<String>,
 }
 
@@ -145,8 +159,7 @@ pub struct Outbox {
 impl Outbox {
     /// The sender's outbox under `folder`, which is created when it is first written.
     pub fn new(folder: &Path, network: NetworkId, key: impl Into<SigningKey>, sender: Sender) -> Self {
-        let folder = folder.join(format!("{network:.16}{}", ending_of(sender)));
-        Self::of_folder(folder, network, key.into(), sender)
+        Self::of_folder(folder_in(folder, network, sender), network, key.into(), sender)
     }
 
     /// The same, given the sender's own folder.
@@ -278,9 +291,10 @@ impl Outbox {
             }
             stored => stored?,
         };
-        // The ledger guards a request only if that has a tag, and once it has all keys. Any other may only fetch its receipt.
+        // The ledger guards a request only if that has a tag, and once it has all keys whole. Any other may only fetch its
+        // receipt, until its key's half has been asked about.
         if let Some(stored) = &stored
-            && (stored.tag().is_some() && self.check_is_ready().is_ok()
+            && (stored.tag().is_some() && self.is_free_of_halves(idempotency_key).is_ok_and(|it| it)
                 || client.receipt(stored.id(), timeout).await?.is_some())
         {
             return Ok(Some(stored.clone()));
@@ -347,9 +361,7 @@ impl Outbox {
                         ));
                     }
                     self.check_other_networks(idempotency_key)?;
-                    let request = self.sign_and_reserve(used, pick, sign, keep)?;
-                    self.questions.lock().free_keys.remove(idempotency_key);
-                    Ok(request)
+                    self.sign_and_reserve(used, pick, sign, keep)
                 }
             }
         })
@@ -577,6 +589,10 @@ fn reserved_in(folder: &Path) -> io::Result<BTreeSet<Sequence>> {
 
 fn reserved_text(folder: &Path) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&read_if_any(&folder.join("reserved"))?.unwrap_or_default()).into())
+}
+
+fn folder_in(outbox: &Path, network: NetworkId, sender: Sender) -> PathBuf {
+    outbox.join(format!("{network:.16}{}", ending_of(sender)))
 }
 
 /// What follows the network in the name of a sender's folder.

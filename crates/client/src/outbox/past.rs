@@ -7,9 +7,9 @@ use epochal_protocol::{Outcome, RequestId, Sender, Sequence};
 use futures_util::future::try_join_all;
 
 use super::halves::Half;
-use super::unknown;
+use super::lost::{check_are_lost, lost_among};
 use crate::signer::NO_DEADLINE;
-use crate::{Client, Code, Error, StatusResponse, VerifiedReceipt};
+use crate::{Client, Code, Error, VerifiedReceipt};
 
 /// How many receipts are asked for together.
 const AT_ONCE: usize = 256;
@@ -31,54 +31,37 @@ pub struct Past<'a> {
     pub unread: u64,
     /// The floor below the last fence that was read, and the sequences that were used between the two.
     pub fenced: Option<(u64, BTreeSet<u64>)>,
-    /// Whether [`check_is_waived`] has passed since the last batch was read.
-    pub are_gaps_waived: bool,
-}
-
-/// Fails unless the governors have waived some history, and an endpoint says that it has all the rest. A node also lacks receipts
-/// while it rebuilds, and an import is for good. A missing receipt does not show its position, so the waiver alone cannot tell.
-pub async fn check_is_waived(client: &Client, timeout: Duration) -> Result<(), Error> {
-    if client.waived(timeout).await?.is_empty() {
-        return Err(unknown(
-            "the nodes lack some of the sender's receipts, and no history is waived; import again once a node has them, or the \
-             governors have run `epochal governor waive-history`",
-        ));
-    }
-    let is_whole = |status: &StatusResponse| {
-        serde_json::from_str::<serde_json::Value>(&status.detail).is_ok_and(|detail| detail["whole"] == true)
-    };
-    match client.status_that(is_whole, timeout).await {
-        Err(Error::Unknown { .. }) => Err(unknown(
-            "the nodes lack some of the sender's receipts, and none has all the history that is not waived; import again once one \
-             of the profile's nodes has caught up and has stopped `rebuilding`",
-        )),
-        whole => whole.map(drop),
-    }
+    /// If the last batch had lost receipts, how many entries are waived.
+    pub waived: Option<u64>,
 }
 
 impl Past<'_> {
     /// Reads a batch, and returns each half in it with its sequence.
     pub async fn read_on(&mut self) -> Result<Vec<(Sequence, Half)>, Error> {
+        let Self { client, sender, timeout, .. } = *self;
         let is_voided = |sequence: &u64| {
             self.fenced.as_ref().is_some_and(|(floor, used)| sequence >= floor && !used.contains(sequence))
         };
-        let batch = Vec::from_iter((0..self.end).rev().filter(|it| !is_voided(it)).take(AT_ONCE));
+        let mut batch = Vec::from_iter((0..self.end).rev().filter(|it| !is_voided(it)).take(AT_ONCE));
+        let end = batch.last().copied().unwrap_or(0);
+        // To read a receipt that is missing takes the whole timeout, so within a gap the quick question comes first.
+        let mut lost = match self.waived {
+            Some(_) => lost_among(client, sender, &batch, timeout).await,
+            None => BTreeSet::new(),
+        };
+        batch.retain(|it| !lost.contains(it));
         let found = self.read(&batch).await?;
-        let missing = found.iter().filter(|it| matches!(it, Found::Missing)).count();
-        let were_gaps_waived = std::mem::replace(&mut self.are_gaps_waived, missing > 0);
-        if missing > 0 && !were_gaps_waived {
-            check_is_waived(self.client, self.timeout).await?;
-            // The node may have become whole only now, so the next call reads the same batch again.
-            return Ok(Vec::new());
+        let missing = batch.iter().zip(&found).filter(|(_, found)| matches!(found, Found::Missing));
+        let missing = Vec::from_iter(missing.map(|(sequence, _)| *sequence));
+        if !missing.is_empty() {
+            self.waived = Some(check_are_lost(client, sender, &missing, timeout).await?);
         }
-        self.end = batch.last().copied().unwrap_or(0);
-        self.unread += missing as u64;
-        if missing == AT_ONCE {
-            self.pass_missing().await?;
-        }
-        if missing > 0 {
-            // The whole node may have gone down meanwhile, and left the answers to one that rebuilds.
-            check_is_waived(self.client, self.timeout).await?;
+        lost.extend(missing);
+        (self.end, self.unread) = (end, self.unread + lost.len() as u64);
+        if lost.is_empty() {
+            self.waived = None;
+        } else if lost.len() == AT_ONCE && self.waived.is_some_and(|entries| self.unread > entries) {
+            self.pass_fenced().await;
         }
         let mut halves = Vec::new();
         for saved in found.iter().filter_map(|it| if let Found::Receipt(it) = it { Some(it) } else { None }) {
@@ -98,14 +81,13 @@ impl Past<'_> {
         Ok(halves)
     }
 
-    /// To learn that a receipt is missing takes the whole timeout. So a long run is crossed in strides that double.
-    async fn pass_missing(&mut self) -> Result<(), Error> {
+    /// More sequences are lost than entries, so a lost fence has voided some, and it may have voided billions. They are crossed in
+    /// strides that double. All that is passed counts as unread.
+    async fn pass_fenced(&mut self) {
         let probes = Vec::from_iter((0..u64::BITS).map_while(|power| self.end.checked_sub(1 << power)));
-        let found = self.read(&probes).await?;
-        let missing = probes.iter().zip(&found).take_while(|(_, found)| matches!(found, Found::Missing));
-        let end = missing.last().map_or(self.end, |(probe, _)| *probe);
+        let lost = lost_among(self.client, self.sender, &probes, self.timeout).await;
+        let end = probes.into_iter().take_while(|probe| lost.contains(probe)).last().unwrap_or(self.end);
         (self.unread, self.end) = (self.unread + self.end - end, end);
-        Ok(())
     }
 
     async fn read(&self, sequences: &[u64]) -> Result<Vec<Found>, Error> {

@@ -4,14 +4,15 @@
 //! says so by using the tag of a well-known key. An export carries that tag with the rest. Once true, the answer stays so, and
 //! a folder keeps it in a file.
 
+use std::path::Path;
 use std::time::Duration;
 
-use epochal_protocol::{Epoch, KeyTag, Outcome, Sender, TAGS_FROM_VERSION, TagsKept};
+use epochal_protocol::{Epoch, KeyTag, NetworkId, Outcome, Refusal, Sender, TAGS_FROM_VERSION, TagsKept};
 
 use super::first::{long_ago, unasked};
-use super::{Outbox, OutboxError, tag_of};
+use super::{Outbox, OutboxError, folder_in, tag_of};
 use crate::durable::{read_if_any, replace_privately};
-use crate::{Client, Sequences};
+use crate::{Client, Error, Sequences, VerifiedReceipt};
 
 /// The file by which a folder remembers it.
 const READY: &str = "ready";
@@ -26,6 +27,21 @@ pub(super) enum Kept {
 }
 
 impl Kept {
+    const ALL: [Self; 2] = [Self::Whole, Self::SomeByHalf];
+
+    /// What the file says. Release 0.4.0 left it empty, as a failing disk may, so the ledger is asked again about any other text.
+    fn text(self) -> &'static [u8] {
+        match self {
+            Self::Whole => b"whole\n",
+            Self::SomeByHalf => b"halves\n",
+        }
+    }
+
+    fn in_folder(folder: &Path) -> std::io::Result<Option<Self>> {
+        let text = read_if_any(&folder.join(READY))?.unwrap_or_default();
+        Ok(Self::ALL.into_iter().find(|kept| kept.text() == text))
+    }
+
     /// That of the key whose use says so. No argument of a command can hold its zero byte.
     fn tag(self) -> KeyTag {
         tag_of(match self {
@@ -35,7 +51,21 @@ impl Kept {
     }
 }
 
+impl Client {
+    /// Whether the ledger has had the tag of each of the sender's keys from the start, so that it needs no import.
+    pub async fn has_always_kept_keys(&self, sender: Sender, timeout: Duration) -> Result<bool, Error> {
+        Ok(!has_older_network(self.network().id(), sender)
+            && (self.sequences_and_tags(sender, timeout).await?.1 == TagsKept::Always
+                || began_with_tags(self, timeout).await))
+    }
+}
+
 impl Outbox {
+    /// Whether the sender's outbox under `folder` has learned that the ledger has the whole tag of each of its keys.
+    pub fn knows_all_keys_are_kept(folder: &Path, network: NetworkId, sender: Sender) -> bool {
+        Kept::in_folder(&folder_in(folder, network, sender)).is_ok_and(|kept| kept == Some(Kept::Whole))
+    }
+
     /// Returns the sequences to sign a new key's request above. It fails unless the ledger has all of the sender's keys.
     ///
     /// They may be too low, as [`Client::sequences_to_try`] says. That costs a race, and the tag still lets the key pay only once.
@@ -55,9 +85,7 @@ impl Outbox {
             return Ok(());
         }
         let kept = self.sequences_with_tags(client, timeout).await?.1;
-        // An export numbers members and governors anew, so only a client has keys from before it.
-        let has_older_network =
-            self.network.predecessor().is_some() && matches!(self.sender, Sender::Client(_));
+        let has_older_network = has_older_network(self.network, self.sender);
         if kept == TagsKept::Always && !has_older_network {
             return self.write_ready(Kept::Whole, timeout);
         }
@@ -65,7 +93,8 @@ impl Outbox {
             self.write_ready(kept, timeout)
         } else if !has_older_network && began_with_tags(client, timeout).await {
             // So no other folder need follow the checkpoints back.
-            self.declare_all_imported(client, Kept::Whole, timeout).await
+            self.declare_all_imported(client, Kept::Whole, timeout).await?;
+            self.write_ready(Kept::Whole, timeout)
         } else {
             Err(OutboxError::NeedsUpgrade(format!(
                 "the ledger may lack keys that {0} used before protocol version 3 or before an export; run `epochal outbox \
@@ -81,7 +110,7 @@ impl Outbox {
         client: &Client,
         timeout: Duration,
     ) -> Result<Option<Kept>, OutboxError> {
-        for kept in [Kept::Whole, Kept::SomeByHalf] {
+        for kept in Kept::ALL {
             let question =
                 self.send_void(client, kept.tag(), Some(long_ago()), timeout).await.map_err(unasked)?;
             if matches!(question.outcome(), Outcome::Repeated { .. }) {
@@ -112,24 +141,38 @@ impl Outbox {
         client: &Client,
         kept: Kept,
         timeout: Duration,
-    ) -> Result<(), OutboxError> {
-        self.send_void(client, kept.tag(), None, timeout).await?;
-        self.write_ready(kept, timeout)
+    ) -> Result<VerifiedReceipt, OutboxError> {
+        self.send_void(client, kept.tag(), None, timeout).await
     }
 
     pub(super) fn check_is_ready(&self) -> Result<Kept, OutboxError> {
-        if let Some(text) = read_if_any(&self.folder.join(READY))? {
-            return Ok(if text.is_empty() { Kept::Whole } else { Kept::SomeByHalf });
-        }
-        Err(OutboxError::InDoubt(
-            "the outbox has yet to learn that the ledger has all keys; call `catch_up`".into(),
-        ))
+        Kept::in_folder(&self.folder)?.ok_or_else(|| {
+            OutboxError::InDoubt(
+                "the outbox has yet to learn that the ledger has all keys; call `catch_up`".into(),
+            )
+        })
     }
 
-    fn write_ready(&self, kept: Kept, timeout: Duration) -> Result<(), OutboxError> {
-        let text = if kept == Kept::Whole { "" } else { "halves\n" };
-        self.locked(timeout, || Ok(replace_privately(&self.folder.join(READY), text.as_bytes())?))
+    pub(super) fn write_ready(&self, kept: Kept, timeout: Duration) -> Result<(), OutboxError> {
+        self.locked(timeout, || Ok(replace_privately(&self.folder.join(READY), kept.text())?))
     }
+}
+
+/// Fails if the ledger has refused this request's tag, and so has not entered it.
+pub(super) fn check_has_no_book(saved: &VerifiedReceipt) -> Result<(), OutboxError> {
+    if *saved.outcome() != Outcome::Refused(Refusal::KeysMoved) {
+        return Ok(());
+    }
+    Err(OutboxError::NeedsUpgrade(
+        "the ledger takes no more of this client's keys, since its gateway has opened a key book; an old key now gives its \
+         receipt only from its own outbox, so look there before you give its payment to the gateway"
+            .into(),
+    ))
+}
+
+/// An export numbers members and governors anew, so only a client has keys from before it.
+fn has_older_network(network: NetworkId, sender: Sender) -> bool {
+    network.predecessor().is_some() && matches!(sender, Sender::Client(_))
 }
 
 /// Whether the checkpoint of genesis says so. Nodes may have lost it, and an import is then the way on.

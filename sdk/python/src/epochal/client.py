@@ -15,7 +15,7 @@ from .codec import U32, U64, Hash, decode, encode, require
 from .connection import Connection
 from .directory import Directory
 from .entry import Done, Entry, Executed, Outcome
-from .errors import EpochalError, KeyUnusable, OutcomeUnknown, TrustError
+from .errors import EpochalError, OutcomeUnknown, TrustError
 from .messages import Call, ClientMethod, Method
 from .operations import Operation, PaymentId, ProvePayment, Reference
 from .outbox import Outbox
@@ -135,8 +135,8 @@ class AsyncClient:
         self._connection.outboxes[id(outbox)] = outbox
         try:
             entry, proof = await self._call(call, deadline)
-        except KeyUnusable as error:
-            outbox._raise_what_caused(error)
+        except OutcomeUnknown as error:
+            outbox._name_cause_of(error)
             raise
         return Receipt._of(decode(Entry, entry), proof)
 

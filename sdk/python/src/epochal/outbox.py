@@ -50,7 +50,7 @@ class Outbox:
             self._key_error = error
             raise
 
-    def _raise_what_caused(self, failure: Exception) -> None:
-        """An external key's own error reaches the caller, as it does from a `Signer`."""
+    def _name_cause_of(self, failure: Exception) -> None:
+        """An external key's own error is only the cause, since the idempotency key may have paid."""
         if (error := self._key_error) and repr(error) in str(failure):
-            raise error from failure
+            failure.__cause__ = error

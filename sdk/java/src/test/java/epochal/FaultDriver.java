@@ -1,5 +1,6 @@
 package epochal;
 
+import epochal.codec.Bytes;
 import epochal.ledger.Details;
 import epochal.ledger.Operation;
 import epochal.ledger.PaymentId;
@@ -69,7 +70,16 @@ final class FaultDriver {
             operation = new Operation.Detailed(new Details(reason, Optional.empty()), operation);
         }
         Path folder = Path.of(call.get("profile")).resolveSibling("outbox");
-        return client.outbox(folder, profile.openKey(null), profile.sender()).submit(call.get("key"), operation);
+        SigningKey own = profile.openKey(null);
+        SigningKey key = call.containsKey("signer") ? new FailingKey(own.publicKey(), call.get("signer")) : own;
+        return client.outbox(folder, key, profile.sender()).submit(call.get("key"), operation);
+    }
+
+    private record FailingKey(Bytes publicKey, String why) implements SigningKey {
+        @Override
+        public byte[] sign(byte[] message) {
+            throw new IllegalStateException(why);
+        }
     }
 
     private static Receipt repeat(Client client, Profile profile, Map<String, String> call) throws IOException {

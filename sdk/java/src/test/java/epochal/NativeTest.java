@@ -129,7 +129,7 @@ class NativeTest {
                     PAYER);
             String key = UUID.randomUUID().toString();
             for (String why : List.of("the service is down", "NullPointer", "does not verify")) {
-                var error = assertThrows(KeyUnusableException.class, () -> outbox.transfer(key, 0, 1, 1));
+                var error = assertThrows(OutcomeUnknownException.class, () -> outbox.transfer(key, 0, 1, 1));
                 assertTrue(error.getMessage().contains(why), error.getMessage());
             }
             assertEquals(
