@@ -6,6 +6,6 @@
 
 **Fix.** A batch with a missing receipt counts only if a node was whole both just before it was read and just after. Otherwise the import stops, and keeps its progress.
 
-**What is left.** A whole node that is out of reach for just one batch, and answers on both sides of it, is not noticed. Nor is an endpoint that falsely says that it is whole, while no honest one has the receipt. Both need a waiver, a lost outbox and a node that is rebuilding.
+**What it left.** A whole node that was out of reach for just one batch, and answered on both sides of it, was not noticed. Nor was an endpoint that falsely said that it was whole. [K5004](K5004-an-import-passed-sound-history.md) closed both.
 
 **Test.** `an_import_stops_if_the_one_whole_node_goes_down_while_it_reads`, which was seen to fail.

@@ -15,7 +15,14 @@
 
 The cost falls on a sender that lost or deleted such files, or whose hardware key signed random nonces with deadlines, which look the same: one more entry and round trip for each new key.
 
-**What stays open is a proved limit.** Release 02233261 signed a keyed payment just as one with no key, so one log needs opposite answers ([2400](../2400-which-like-payments-are-doubted.md)).
-A key of 486dc0ef also leaves no trace if the import has neither its folder nor its entry: the history is waived, which the import reports, or is of an earlier network, or a signed file settles after the import.
+**It is fixed for 02233261 too,** where 486dc0ef had called such a key unknown. That release signed a keyed payment just as one with no key, so the import enters a tag of each order that no folder accounts for, and a key with that very order is unknown ([3451](../3451-payments-that-no-outbox-has.md)). Waived history now stops the import until it is given up ([K5004](K5004-an-import-passed-sound-history.md)).
 
-**Tests.** In `sdk/faults`, `test_a_key_of_486dc0ef_whose_outbox_was_left_out_pays_once`, `test_a_killed_import_loses_no_half_…` and `test_no_key_of_486dc0ef_pays_again_although_its_outbox_was_left_out`, which runs on that release's own files. `test_an_old_key_whose_outbox_was_left_out_pays_once` is expected to fail. The model is `spec/handover/src/importing.rs`.
+**What stays open** leaves no trace that the import could read, or comes after it:
+
+- 02233261 uses a key after the import, or a signed file of either release settles then, from a folder that was left out.
+- The key paid on an earlier network, and its folder is left out.
+- 02233261 signed it with a hardware key and a deadline, and its folder is left out. Its random nonce passes for a half.
+
+A key of 02233261 whose folder is left out can also pay another order, and `void` calls it off although it has paid, since only the same order leads to it.
+
+**Tests.** In `sdk/faults`, `test_a_key_of_486dc0ef_whose_outbox_was_left_out_pays_once`, `test_a_killed_import_loses_no_half_…`, `test_an_old_key_whose_outbox_was_left_out_pays_once`, and one on each release's own files in `test_old_outboxes.py`. `test_a_key_that_the_oldest_release_uses_after_the_import_pays_once` is expected to fail. The model, `spec/handover/src/importing.rs`, has the halves and not the orders.

@@ -302,11 +302,40 @@ def test_a_killed_import_loses_no_half_and_many_threads_may_then_ask_about_their
         assert (list(paid)[: len(old)], net.paid()) == (positions, 1000)
 
 
-@pytest.mark.known_bug("S702")
-def test_an_old_key_whose_outbox_was_left_out_pays_once(net: Net, command: Command) -> None:
-    pay_untagged(Command(net.profile("lost")), "rent")
+@pytest.mark.parametrize("more", [{}, {"reference": OWN_REFERENCE}], ids=["usual reference", "own reference"])
+def test_an_old_key_whose_outbox_was_left_out_pays_once(
+    net: Net, payer: Client, command: Command, more: dict[str, str]
+) -> None:
+    """S702. Another folder has the same order waiting."""
+    pay_untagged(lost := Command(net.profile("lost")), "rent", **more)
+    store_untagged(command, "tax")
+    store_untagged(command, "rent", "--sequence 50", **more)
     net.move_to_version(3)
     import_keys(net, "--no-old-keys")
+    for host in payer, replace(payer, profile=net.profile("new")):
+        answer = host.pay("rent", 100, 30, **more)
+        assert (answer.verdict, "sequence 1 made" in answer.said, net.paid()) == ("unknown", True, 100)
+    position_of(payer, "wages")
+    # If the outbox turns up, its key gives its receipt everywhere.
+    import_keys(net, str(lost.outbox))
+    assert (position_of(payer, "rent", **more), net.paid()) == (position_of(lost, "rent", **more), 200)
+
+
+def test_an_import_with_all_outboxes_leaves_nothing_to_ask(net: Net, command: Command) -> None:
+    """S702. A standing order has paid with no key, and goes on with keys."""
+    net.run(f"{TRANSFER} --reference {OWN_REFERENCE}")
+    net.move_to_version(3)
+    assert command.run("outbox import --no-old-keys --all-outboxes").verdict == "done"
+    before = net.next_sequence()
+    position_of(command, "june", reference=OWN_REFERENCE)
+    assert (net.next_sequence(), net.paid()) == (before + 1, 200)
+
+
+@pytest.mark.known_bug("S702")
+def test_a_key_that_the_oldest_release_uses_after_the_import_pays_once(net: Net, command: Command) -> None:
+    net.move_to_version(3)
+    import_keys(net, "--no-old-keys")
+    net.run(f"{TRANSFER} --reference {reference_of('rent').hex()}")
     command.pay("rent")
     assert net.paid() == 100
 

@@ -70,7 +70,7 @@ def test_a_signed_file_waits_for_the_import(
 ) -> None:
     """K5003."""
     assert (command.run("submit rent.json").verdict, net.paid()) == ("unknown", 100)
-    assert command.run(f"outbox import {'' if is_lost else old.outbox}").verdict == "done"
+    assert command.run(f"outbox import --all-outboxes {'' if is_lost else old.outbox}").verdict == "done"
     assert (command.run("submit rent.json").position, net.paid()) == (None if is_lost else first, 100)
     assert position_of(command, "rent") == first
     # A file from after the import needs neither an outbox nor a key.

@@ -111,8 +111,11 @@ def test_a_new_folder_that_cannot_talk_to_a_node_does_not_call_its_key_failed(
 def test_a_file_is_not_called_off_by_a_void_that_knows_no_key(net: Net, command: Command) -> None:
     """S405."""
     sign_for_later(command, "wages", "rent")
-    position_of(Command(net.profile("second")), "rent")
+    first = position_of(Command(net.profile("second")), "rent")
     net.run("void client:0 2 --key client.key")
+    assert command.run("submit rent.json").position == first
+    # With no signing key it cannot ask.
+    command.profile.with_name("client.key").unlink()
     assert command.run("submit rent.json").verdict == "unknown"
 
 

@@ -169,3 +169,21 @@ def test_no_old_key_pays_again_after_an_export(
     if isinstance(payer, Command):
         assert {verdict for verdict, _ in run_payrolls(payer, net.home.parent)} == {"unknown"}
     assert (payer.pay("new").verdict, new.paid()) == ("done", PAID + 100)
+
+
+@pytest.mark.parametrize("given", ["", "b"])
+def test_no_key_of_02233261_pays_again_although_its_outbox_was_left_out(
+    net: Net, command: Command, tmp_path: Path, given: str
+) -> None:
+    """S702."""
+    folders = tmp_path / given / "outbox" if given else "--no-old-keys"
+    import_keys(net, f"{folders} --profile {command.profile}")
+    for key, position in old_positions(net).items():
+        answer = command.pay(key)
+        assert answer.position == position or (key.startswith("a-") and answer.verdict == "unknown"), key
+    assert command.pay("a-sealed", details="Alice").verdict == "unknown"
+    assert [verdict for verdict, _ in run_payrolls(command, tmp_path)] == ["unknown"] * 2 + [
+        "done",
+        "unknown",
+    ]
+    assert net.paid() == PAID

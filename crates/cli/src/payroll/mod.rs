@@ -105,6 +105,10 @@ impl Payroll {
                 }
                 is_begun |= is_signed(part)?;
             }
+            // A payroll that looks like an old payment can never go on, so it must fail before a record holds up other batches.
+            if !is_begun && !is_recorded()? {
+                outbox.find(calls, &parts[0].0, &parts[0].1, None, *timeout).await?;
+            }
             // It gets no record, or next month's like file could resume it. An overlapping run may have written one.
             if is_begun && signing.idempotency_key.is_none() && !is_recorded()? {
                 if parts.iter().try_fold(true, |all, part| anyhow::Ok(all && is_signed(part)?))? {

@@ -37,7 +37,7 @@ pub enum Sent {
     Superseded,
 }
 
-impl Sending<'_> {
+impl<'a> Sending<'a> {
     /// Gets each part its receipt, and stops at the first that has none. A part that an earlier run sent is sent again.
     ///
     /// A part is signed with the earliest deadline of this run and of the parts before it. A user can void only what has been
@@ -46,6 +46,7 @@ impl Sending<'_> {
         let Self { session: Session { client, timeout, .. }, outbox, parts, at_once, seal, .. } = *self;
         let mut until = if self.is_called_off { LONG_PAST } else { self.deadline };
         // The first part goes alone, so that its key tells any host whether the payroll was begun.
+        self.sign(&[0], until).await?;
         self.settle(&[0], &mut until, results).await?;
         if let Some((key, operation)) = seal {
             match outbox.submit(client, key, operation, LONG_PAST, *timeout).await {
@@ -59,8 +60,12 @@ impl Sending<'_> {
             for (nth, (key, operation)) in (first..).zip(&parts[first..done]) {
                 if outbox.stored(key, operation)?.is_some() { &mut signed } else { &mut unsigned }.push(nth);
             }
-            for group in [signed, unsigned].iter().filter(|group| !group.is_empty()) {
-                self.settle(group, &mut until, results).await?;
+            if !signed.is_empty() {
+                self.settle(&signed, &mut until, results).await?;
+            }
+            if !unsigned.is_empty() {
+                self.sign(&unsigned, until).await?;
+                self.settle(&unsigned, &mut until, results).await?;
             }
             if done / PARTS_AT_ONCE > first / PARTS_AT_ONCE && done < parts.len() {
                 output.remark(format_args!(
@@ -73,7 +78,21 @@ impl Sending<'_> {
         Ok(Sent::All)
     }
 
-    /// Signs these parts, and then has them in flight together.
+    /// Signs and stores those of these parts that the outbox lacks, and sends none.
+    async fn sign(&self, group: &[usize], until: Option<Time>) -> Result<()> {
+        let Self { session: Session { client, timeout, .. }, outbox, parts, .. } = *self;
+        let parts = group.iter().map(|&nth| &parts[nth]);
+        let find =
+            |(key, operation): &'a (String, Operation)| outbox.find(client, key, operation, None, *timeout);
+        try_join_all(parts.clone().map(find)).await?;
+        let used = outbox.catch_up(client, *timeout).await?;
+        for (key, operation) in parts {
+            outbox.request_given(key, operation, until, None, used, Pick::FirstFree)?;
+        }
+        Ok(())
+    }
+
+    /// Has these signed parts in flight together.
     async fn settle(
         &self,
         group: &[usize],
@@ -83,11 +102,6 @@ impl Sending<'_> {
         let Self { session: Session { client, timeout, .. }, outbox, parts, .. } = *self;
         let parts = group.iter().map(|&nth| &parts[nth]);
         try_join_all(parts.clone().map(|(key, operation)| self.stop_if_abandoned(key, operation))).await?;
-        try_join_all(parts.clone().map(|(key, _)| outbox.recall(client, key, *timeout))).await?;
-        let used = outbox.catch_up(client, *timeout).await?;
-        for (key, operation) in parts.clone() {
-            outbox.request_given(key, operation, *until, None, used, Pick::FirstFree)?;
-        }
         let submits = parts.map(|(key, operation)| outbox.submit(client, key, operation, *until, *timeout));
         let mut failure = None;
         for (&nth, answer) in group.iter().zip(join_all(submits).await) {

@@ -38,14 +38,14 @@ pub struct RekeyArgs {
 
 #[derive(clap::Args)]
 pub struct ImportArgs {
-    /// Every other outbox that the sender has used, or a copy of it. A key that is left out can pay twice. The outbox beside the
+    /// Every other outbox that the sender has used, or a copy of it. A key that is left out may stay unknown. The outbox beside the
     /// profile is always read
     #[arg(value_name = "FOLDER")]
     folders: Vec<PathBuf>,
     /// Whose keys: client:7, operator:2 or governor:0 [default: the profile's client]
     #[arg(long)]
     sender: Option<Sender>,
-    /// Go on although no outbox has a request of the sender's, since it has never used a key. If it has, that can pay twice
+    /// Go on although no outbox has a request of the sender's, since it has never used a key
     #[arg(long, conflicts_with = "folders")]
     no_old_keys: bool,
     /// Each other network of which these outboxes have keys is one from whose export this network descends
@@ -54,6 +54,10 @@ pub struct ImportArgs {
     /// Go on although the history of up to this many sequences is waived. A key of theirs that no outbox has can pay twice
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     give_up: u64,
+    /// No outbox of release 0.2.0 is left out, so the payments that none has had no key. That spares each later payment a round
+    /// trip. If one is left out, its keys can pay twice
+    #[arg(long)]
+    all_outboxes: bool,
     #[command(flatten)]
     signing: SenderArgs,
 }
@@ -112,7 +116,11 @@ impl ImportArgs {
 
     /// The import cannot be taken back, so it does not guess at a folder that seems to be the wrong one.
     fn find_folders(&self, outbox: &Outbox, own: PathBuf, sender: Sender) -> Result<OldFolders> {
-        let mut found = OldFolders { give_up: self.give_up, ..OldFolders::default() };
+        let mut found = OldFolders {
+            give_up: self.give_up,
+            has_all_outboxes: self.all_outboxes,
+            ..OldFolders::default()
+        };
         let mut find = |folder: &PathBuf| {
             let real = folder.canonicalize().with_context(|| format!("cannot read {}", folder.display()))?;
             outbox
@@ -161,6 +169,10 @@ fn report(found: &Imported, sender: Sender) -> String {
             "Old keys that stay unknown, since their receipt is of an earlier network or cannot be read",
         ),
         (found.left_out, "Old keys that no outbox had, and that were found in the log"),
+        (
+            found.lookalikes,
+            "Payments that no outbox had, and that make a key with the very same order unknown",
+        ),
         (
             found.unread,
             "Sequences whose history is missing, and whose keys can pay again unless an outbox had them",

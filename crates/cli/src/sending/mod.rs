@@ -1,10 +1,11 @@
 //! From an operation to a receipt: sign, keep, send, and say what came of it.
 
 mod import;
+mod submit;
 mod void;
 
-use std::cell::{Cell, OnceCell};
-use std::path::{Path, PathBuf};
+use std::cell::OnceCell;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,7 @@ use rand::Rng;
 use serde_json::{Value, json};
 
 pub use self::import::OutboxCommand;
+pub use self::submit::SubmitArgs;
 pub use self::void::VoidArgs;
 use crate::exit::{self, Unsettled};
 use crate::output::{self, Output};
@@ -26,7 +28,7 @@ use crate::rerun::Unstated;
 use crate::returnable::Returnable;
 use crate::session::{Session, saved_light_client};
 use crate::values::parse_deadline;
-use crate::{files, keygen, receipt, sent, signed_file};
+use crate::{files, keygen, receipt, sent};
 
 /// How often a sequence may be lost to other commands of the same sender before this one gives up. Under an idempotency key the outcome
 /// would then be unknown, so that goes on until its timeout has passed too.
@@ -532,40 +534,6 @@ fn request_file(request: &Request, is_keyed: bool) -> Value {
     file
 }
 
-/// What a file of [`request_file`] holds.
-struct SignedFile {
-    request: Request,
-    is_keyed: bool,
-    is_after_import: bool,
-}
-
-impl SignedFile {
-    fn read(path: &Path) -> Result<Self> {
-        let (is_keyed, is_after_import) = (Cell::new(false), Cell::new(false));
-        let is_true = |request: &Request, field: &str, value: &Value| match field {
-            KEYED | IMPORTED => {
-                if field == KEYED { &is_keyed } else { &is_after_import }.set(true);
-                *value == true
-            }
-            _ => field == "says" && *value == json!(request),
-        };
-        let request = signed_file::read(path, "request", |bytes| Ok(Request::parse(bytes.into())?), is_true);
-        let request = request.context("nothing was sent")?;
-        let is_keyed = is_keyed.get() || request.tag().is_some();
-        Ok(Self { request, is_keyed, is_after_import: is_after_import.get() })
-    }
-
-    /// Whether the ledger would know if the request's key had paid. An earlier release may have signed it before the import.
-    async fn is_guarded(&self, session: &Session) -> Result<bool> {
-        let (sender, network) = (self.request.id().sender, session.client.network().id());
-        let outbox = session.profile.as_deref().and_then(|profile| profile::outbox_beside(profile).ok());
-        Ok(self.request.tag().is_some()
-            && (self.is_after_import
-                || outbox.is_some_and(|outbox| Outbox::knows_all_keys_are_kept(&outbox, network, sender))
-                || session.client.has_always_kept_keys(sender, session.timeout).await?))
-    }
-}
-
 fn verdict(saved: &VerifiedReceipt, output: Output) -> Result<()> {
     if saved.outcome() == &Outcome::Approvals(1) {
         output
@@ -581,71 +549,4 @@ fn verdict(saved: &VerifiedReceipt, output: Output) -> Result<()> {
         }
     }
     bail!(Unsettled::Refused(epochal_node::outcome_name(saved.outcome())))
-}
-
-#[derive(clap::Args)]
-pub struct SubmitArgs {
-    /// From --sign-to, or left by a command whose outcome was unknown. Sending it twice does no harm
-    file: PathBuf,
-    #[command(flatten)]
-    network: NetworkArgs,
-}
-
-impl SubmitArgs {
-    pub async fn run(self, output: Output) -> Result<()> {
-        let file = SignedFile::read(&self.file)?;
-        let (request, is_keyed) = (&file.request, file.is_keyed);
-        // It may have been sent before, so a failure even to connect leaves it in doubt.
-        sent::record(Some(Unsettled::Unknown(self.file.clone())));
-        let resend = async |session: &Session| {
-            // A request whose key the ledger cannot guard may only fetch a receipt, and no void shows that such a key has not paid.
-            let is_unguarded = is_keyed && !file.is_guarded(session).await?;
-            if is_unguarded {
-                let taker = session.client.receipt(request.id(), session.timeout).await?;
-                ensure!(taker.is_some(), Unsettled::Unguarded);
-            }
-            let saved = match first_outcome(session, request).await {
-                Err(error) if is_unguarded && matches!(error.downcast_ref(), Some(Error::CalledOff(_))) => {
-                    bail!(Unsettled::KeyIsLive)
-                }
-                saved => saved?,
-            };
-            Ok(Settled { saved, kept_at: self.file.clone(), is_temporary: false, before: None })
-        };
-        self.network.settle(output, resend).await.map_err(|error| match error.downcast_ref() {
-            // The SDK's own words say to sign again.
-            Some(Error::SequenceTaken(_)) if is_keyed => Unsettled::KeyIsLive.into(),
-            // A plain void says nothing of the key.
-            Some(Error::CalledOff(void)) if is_keyed && void.request().tag().is_none() => {
-                Unsettled::KeyIsLive.into()
-            }
-            cause => {
-                if matches!(cause, Some(Error::SequenceTaken(_) | Error::CalledOff(_)))
-                    || error.is::<OutboxError>()
-                {
-                    sent::record(None);
-                }
-                error
-            }
-        })
-    }
-}
-
-/// Submits a request from a file. If another has used its idempotency key, the outcome is that one's.
-async fn first_outcome(
-    Session { client, timeout, .. }: &Session,
-    request: &Request,
-) -> Result<VerifiedReceipt> {
-    let saved = match client.submit(request, *timeout).await {
-        Err(Error::CalledOff(void)) => *void,
-        answer => answer?,
-    };
-    let first = client.first_receipt(saved, *timeout).await?;
-    match first.request().operation() {
-        same if same == request.operation() && first.request().details() == request.details() => Ok(first),
-        // Only the outbox can compare sealed details.
-        same if same == request.operation() => bail!(Unsettled::KeyIsLive),
-        Operation::Void => bail!(Error::CalledOff(first.into())),
-        _ => bail!(OutboxError::KeyReused(first.request().clone())),
-    }
 }

@@ -88,6 +88,20 @@ impl Outbox {
         Ok((first.request().deadline() != Some(long_ago)).then_some(first))
     }
 
+    /// The receipt of the first request with this tag, if the ledger has it. To ask takes a sequence and an entry.
+    pub async fn ask_about(
+        &self,
+        client: &Client,
+        tag: KeyTag,
+        timeout: Duration,
+    ) -> Result<Option<VerifiedReceipt>, OutboxError> {
+        let question = self.send_void(client, tag, Some(long_ago()), timeout).await.map_err(unasked)?;
+        if !matches!(question.outcome(), Outcome::Repeated { .. }) {
+            return Ok(None);
+        }
+        client.first_receipt(question, timeout).await.map(Some).map_err(|error| unasked(error.into()))
+    }
+
     /// The stored orders that were signed under this sequence, and their idempotency keys. It reads the whole folder.
     pub fn signed_under(&self, sequence: Sequence) -> io::Result<Vec<(String, Request)>> {
         let mut found = Vec::new();
@@ -196,7 +210,7 @@ impl Outbox {
         if is_void(&first) {
             first = self.end_key(client, idempotency_key, first, timeout).await?;
         }
-        self.questions.lock().free_keys.remove(idempotency_key);
+        self.questions.lock().forget(idempotency_key);
         if first.request() == sent {
             return Ok(first);
         }

@@ -6,10 +6,8 @@
 
 use std::time::Duration;
 
-use epochal_protocol::{KeyTag, Outcome};
+use epochal_protocol::KeyTag;
 
-use super::first::{long_ago, unasked};
-use super::readiness::Kept;
 use super::{Outbox, OutboxError, tag_of};
 use crate::{Client, VerifiedReceipt};
 
@@ -26,7 +24,7 @@ pub fn tag_of_half(half: Half) -> KeyTag {
 }
 
 impl Outbox {
-    /// Stores the key's request if the import found that in the log, and in no folder. Call it before [`Self::request_given`].
+    /// Stores the key's request if the import found that in the log, and in no folder. [`Self::find`] does this too.
     ///
     /// For most senders the import found none, and this sends nothing.
     pub async fn recall(
@@ -47,7 +45,7 @@ impl Outbox {
     /// Whether the key is known to have no half on the ledger. A stored request shows nothing, since an earlier release may have
     /// signed it without asking.
     pub(super) fn is_free_of_halves(&self, idempotency_key: &str) -> Result<bool, OutboxError> {
-        Ok(self.check_is_ready()? == Kept::Whole || self.questions.lock().free_keys.contains(idempotency_key))
+        Ok(!self.check_is_ready()?.halves || self.questions.lock().free_keys.contains(idempotency_key))
     }
 
     /// The receipt of the old request with this key's half, which the folder then holds. It fails until the import has ended.
@@ -62,11 +60,7 @@ impl Outbox {
             return Ok(None);
         }
         let tag = tag_of_half(half_of(idempotency_key));
-        let question = self.send_void(client, tag, Some(long_ago()), timeout).await.map_err(unasked)?;
-        if !matches!(question.outcome(), Outcome::Repeated { .. }) {
-            return Ok(None);
-        }
-        let first = client.first_receipt(question, timeout).await.map_err(|error| unasked(error.into()))?;
+        let Some(first) = self.ask_about(client, tag, timeout).await? else { return Ok(None) };
         self.adopt(idempotency_key, first.request(), timeout)?;
         Ok(Some(first))
     }

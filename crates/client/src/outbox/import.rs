@@ -3,7 +3,7 @@
 //! Each such request first gets a final fate. If it still waits, a void that only asks takes its sequence, so that its bytes can
 //! never settle unguarded. A key whose request has an entry is then tied to that by [one that does nothing](import_by).
 //! Keys that were called off come last, since another folder may have paid one. The log is then read once for the
-//! [halves](super::halves) of keys that no folder had. Only then is the import declared complete.
+//! [halves](super::halves) of keys that no folder had, and for [payments](super::lookalikes) that may have had one. Only then is the import declared complete.
 //!
 //! No request in the old folders changes, and every step may be repeated. So after a kill, the import is simply run again.
 
@@ -19,7 +19,8 @@ use epochal_protocol::{
 use futures_util::future::{join_all, try_join_all};
 
 use super::first::{is_order_of, long_ago};
-use super::halves::{Half, half_of, tag_of_half};
+use super::halves::{half_of, tag_of_half};
+use super::lookalikes::tag_of_order;
 use super::lost::check_are_lost;
 use super::past::Past;
 use super::readiness::{Kept, check_has_no_book};
@@ -29,11 +30,13 @@ use super::{
 };
 use crate::durable::{read_if_any, replace_privately};
 use crate::imported::{UNREAD, import_by};
-use crate::signer::sign_tagged;
+use crate::signer::{NO_DEADLINE, sign_tagged};
 use crate::{Client, Code, Error, VerifiedReceipt};
 
 /// How many keys are in flight together.
 const AT_ONCE: usize = 256;
+/// The most orders that an import enters for payments that may have had a key. Each takes a tag for good, of a quota of 2^22.
+const MAX_LOOKALIKES: u64 = 1 << 16;
 /// The file that lists what an unfinished import has done. It only saves work, so it is never synced.
 const PROGRESS: &str = "importing";
 
@@ -48,6 +51,8 @@ pub struct OldFolders {
     pub doubtful: Vec<PathBuf>,
     /// How many sequences may stay unread because their history is waived. **A key of theirs that no folder has can pay twice.**
     pub give_up: u64,
+    /// Whether you vouch that no folder of release 0.2.0 is left out. Payments that no folder has are then taken to have had no key.
+    pub has_all_outboxes: bool,
 }
 
 /// What an import has found among the requests that have no tag.
@@ -65,6 +70,8 @@ pub struct Imported {
     pub done_before: u64,
     /// How many the log showed by half of their tag, although no folder had them. Their key gives its receipt too.
     pub left_out: u64,
+    /// How many different payments no folder had, which may have had a key. A key with the very same order is unknown.
+    pub lookalikes: u64,
     /// How many sequences could not be searched for those, since their history is missing.
     pub unread: u64,
     /// The keys that had been used twice before the import.
@@ -103,21 +110,31 @@ struct Reading {
     top: u64,
     end: u64,
     left_out: u64,
+    /// It is absent if they were not looked for.
+    lookalikes: Option<u64>,
 }
 
 impl Reading {
     fn parse(line: &str) -> Option<Self> {
         let mut numbers = line.strip_prefix("log ")?.split(' ');
         let mut next = || numbers.next()?.parse().ok();
-        let read = Self { top: next()?, end: next()?, left_out: next()? };
-        // The last number counts what was unread. History may have come back since, so such a line saves no work.
-        (next()? == 0).then_some(read)
+        let (top, end, left_out, unread) = (next()?, next()?, next()?, next()?);
+        // History may have come back since, so a reading with gaps saves no work.
+        (unread == 0).then_some(Self { top, end, left_out, lookalikes: next() })
     }
 
     fn line(self) -> String {
-        let Self { top, end, left_out } = self;
-        lines::checked(&format!("log {top} {end} {left_out} 0"))
+        let Self { top, end, left_out, lookalikes } = self;
+        let lookalikes = lookalikes.map_or(String::new(), |count| format!(" {count}"));
+        lines::checked(&format!("log {top} {end} {left_out} 0{lookalikes}"))
     }
+}
+
+/// What tells a request with no tag from any other: its sequence, and its nonce or else the end of its signature.
+type Mark = (Sequence, [u8; 8]);
+
+fn mark_of(request: &Request) -> Mark {
+    (request.id().sequence, request.nonce().unwrap_or(*request.bytes().last_chunk().expect("it is signed")))
 }
 
 /// Something of the caller's, the tag to enter for it, and the operation and deadline to do that with.
@@ -160,8 +177,8 @@ impl Outbox {
 
     /// Enters the old keys of these folders in the ledger, and declares that the sender has no others. Every host may then use keys.
     ///
-    /// So stop each program that signs keys with no tag, and give every folder at once. **A key of release 02233261 that is left
-    /// out can pay twice.** Those of 486dc0ef are found in the log.
+    /// So stop each program that signs keys with no tag, and give every folder at once. A key of release 0.3.0 that is left
+    /// out is found in this network's log. One of 0.2.0 is not, so an order that looks like its payment is unknown.
     /// After any failure it is safe to call again.
     pub async fn import(
         &self,
@@ -197,7 +214,7 @@ impl Outbox {
             for old in self.old_requests(folder, is_of_this_network)? {
                 let old = old?;
                 if is_of_this_network {
-                    given.extend(old.request.nonce().map(|half| (old.request.id().sequence, half)));
+                    given.insert(mark_of(&old.request));
                 }
                 match old {
                     old if done.contains(old.name().as_str()) => run.found.done_before += 1,
@@ -219,16 +236,20 @@ impl Outbox {
         };
         let kept = match declared {
             // No folder asks about a half any more.
-            Some(Kept::Whole) => {
+            Some(kept) if !kept.halves => {
                 run.found.used_twice.append(&mut run.voided);
-                Kept::Whole
+                kept
             }
             Some(kept) => kept,
             None => {
                 if tags != TagsKept::Always {
-                    run.enter_halves(used.next.max(used.floor).0, &given, read_before).await?;
+                    let top = used.next.max(used.floor).0;
+                    run.enter_left_out(top, &given, read_before, folders.has_all_outboxes).await?;
                 }
-                if run.found.left_out == 0 && run.voided.is_empty() { Kept::Whole } else { Kept::SomeByHalf }
+                Kept {
+                    halves: run.found.left_out > 0 || !run.voided.is_empty(),
+                    lookalikes: run.found.lookalikes > 0,
+                }
             }
         };
         if run.found.unread > folders.give_up {
@@ -397,30 +418,56 @@ impl Run<'_> {
         })
     }
 
-    /// Enters each half that the log has below `top`, unless a folder has `given` its request.
-    async fn enter_halves(
+    /// Enters what the log shows of each request below `top` that no folder has `given`: its half, or else its order.
+    async fn enter_left_out(
         &mut self,
         top: u64,
-        given: &HashSet<(Sequence, Half)>,
+        given: &HashSet<Mark>,
         mut before: Option<Reading>,
+        has_all_outboxes: bool,
     ) -> Result<(), OutboxError> {
         let Self { outbox: &Outbox { sender, .. }, client, timeout, .. } = *self;
         let mut past = Past { client, sender, timeout, end: top, unread: 0, fenced: None, waived: None };
+        let mut orders = HashSet::new();
+        before = before.filter(|read| read.lookalikes.is_some() != has_all_outboxes);
         while past.end > 0 {
-            let mut halves = past.read_on().await?;
-            halves.retain(|it| !given.contains(it) && before.is_none_or(|read| it.0.0 >= read.top));
-            self.found.left_out += halves.len() as u64;
-            self.enter(Vec::from_iter(
-                halves.iter().map(|&(old, half)| ((), tag_of_half(half), import_by(sender, old))),
-            ))
-            .await?;
+            let mut entries = Vec::new();
+            for saved in past.read_on().await? {
+                let (request, old) = (saved.request(), saved.request().id().sequence);
+                if given.contains(&mark_of(request)) || before.is_some_and(|read| old.0 < read.top) {
+                    continue;
+                }
+                let is_refused = matches!(saved.outcome(), Outcome::Refused(_) | Outcome::BatchRefused(..));
+                let (tag, count) = match request.nonce() {
+                    // A gateway has nonces too, and nearly always a later deadline. It imports its own keys.
+                    Some(_) if request.deadline() > Some(NO_DEADLINE) => continue,
+                    Some(half) => (Some(tag_of_half(half)), &mut self.found.left_out),
+                    None if has_all_outboxes || is_refused => continue,
+                    None => {
+                        let new = tag_of_order(&request.operation()).filter(|tag| orders.insert(*tag));
+                        (new, &mut self.found.lookalikes)
+                    }
+                };
+                *count += u64::from(tag.is_some());
+                entries.extend(tag.map(|tag| ((), tag, import_by(sender, old))));
+            }
+            if self.found.lookalikes > MAX_LOOKALIKES {
+                return Err(OutboxError::NeedsUpgrade(format!(
+                    "the log has over {MAX_LOOKALIKES} payments that are in none of these outboxes, and release 0.2.0 may have \
+                     made them under keys; check that no outbox of that release is left out, and then give `--all-outboxes`"
+                )));
+            }
+            self.enter(entries).await?;
             if let Some(read) = before.take_if(|read| past.end <= read.top) {
                 (past.end, past.fenced) = (read.end, None);
                 self.found.left_out += read.left_out;
+                self.found.lookalikes += read.lookalikes.unwrap_or(0);
             }
             if before.is_none() && past.unread == 0 {
-                let read = Reading { top, end: past.end, left_out: self.found.left_out };
-                self.progress.write_all(read.line().as_bytes())?;
+                let Imported { left_out, lookalikes, .. } = self.found;
+                let lookalikes = (!has_all_outboxes).then_some(lookalikes);
+                self.progress
+                    .write_all(Reading { top, end: past.end, left_out, lookalikes }.line().as_bytes())?;
             }
         }
         self.found.unread = past.unread;

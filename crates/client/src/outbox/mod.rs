@@ -14,6 +14,7 @@ mod halves;
 mod import;
 mod likeness;
 mod lines;
+mod lookalikes;
 mod lost;
 mod past;
 mod patience;
@@ -22,7 +23,7 @@ mod readiness;
 mod reference;
 mod secret;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -129,6 +130,15 @@ struct Questions {
     sequences: BTreeSet<Sequence>,
     /// The keys that have no outcome yet, and whose halves the ledger does not have. Only an import enters one, so that stays so.
     free_keys: HashSet<String>,
+    /// The same for those whose order, with this tag, [looks like](lookalikes) no old payment.
+    free_orders: HashMap<String, KeyTag>,
+}
+
+impl Questions {
+    fn forget(&mut self, idempotency_key: &str) {
+        self.free_keys.remove(idempotency_key);
+        self.free_orders.remove(idempotency_key);
+    }
 }
 
 fn tag_of(idempotency_key: &str) -> KeyTag {
@@ -292,20 +302,28 @@ impl Outbox {
             stored => stored?,
         };
         // The ledger guards a request only if that has a tag, and once it has all keys whole. Any other may only fetch its
-        // receipt, until its key's half has been asked about.
+        // receipt, until the ledger has been asked about the rest.
         if let Some(stored) = &stored
-            && (stored.tag().is_some() && self.is_free_of_halves(idempotency_key).is_ok_and(|it| it)
+            && (stored.tag().is_some() && self.is_guarded(idempotency_key, operation).is_ok_and(|it| it)
                 || client.receipt(stored.id(), timeout).await?.is_some())
         {
             return Ok(Some(stored.clone()));
         }
         self.recall(client, idempotency_key, timeout).await?;
-        if !self.is_free_of_halves(idempotency_key)? {
+        if !self.is_free_of_halves(idempotency_key)?
+            || !self.is_unlike_old_payments(client, idempotency_key, operation, timeout).await?
+        {
             return live();
         }
         let guarded =
             |it: Request| if it.tag().is_some() { Ok(it) } else { self.twin(idempotency_key, &it, timeout) };
         Ok(stored.map(guarded).transpose()?)
+    }
+
+    /// Whether the key's tag is all that this order needs so as to pay once.
+    fn is_guarded(&self, idempotency_key: &str, operation: &Operation) -> Result<bool, OutboxError> {
+        Ok(self.is_free_of_halves(idempotency_key)?
+            && self.unasked_tag_of(idempotency_key, operation)?.is_none())
     }
 
     /// The same with the key's tag, under the present signing key. Only one of the two can settle.
@@ -320,7 +338,7 @@ impl Outbox {
     }
 
     /// As [`Self::request`], for a caller that has read the sender's sequences itself. It asks the ledger nothing, so call
-    /// [`Self::recall`] and then [`Self::catch_up`] first.
+    /// [`Self::find`] and then [`Self::catch_up`] first.
     pub fn request_given(
         &self,
         idempotency_key: &str,
@@ -355,9 +373,9 @@ impl Outbox {
             match self.read_request(&path, operation, timeout)?.filter(|it| Some(it) != lost) {
                 Some(request) => Ok(request),
                 None => {
-                    if !self.is_free_of_halves(idempotency_key)? {
+                    if !self.is_guarded(idempotency_key, operation)? {
                         return Err(OutboxError::InDoubt(
-                            "the ledger may have half of its tag; call `recall`".into(),
+                            "the ledger has yet to be asked about it; call `find`".into(),
                         ));
                     }
                     self.check_other_networks(idempotency_key)?;

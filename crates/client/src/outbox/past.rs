@@ -1,4 +1,4 @@
-//! An import's one reading of its sender's past, from the newest request down, for the [halves](super::halves) of tags.
+//! An import's one reading of its sender's past, from the newest request down, for the requests that have no tag.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,9 +6,7 @@ use std::time::Duration;
 use epochal_protocol::{Outcome, RequestId, Sender, Sequence};
 use futures_util::future::try_join_all;
 
-use super::halves::Half;
 use super::lost::{check_are_lost, lost_among};
-use crate::signer::NO_DEADLINE;
 use crate::{Client, Code, Error, VerifiedReceipt};
 
 /// How many receipts are asked for together.
@@ -36,8 +34,8 @@ pub struct Past<'a> {
 }
 
 impl Past<'_> {
-    /// Reads a batch, and returns each half in it with its sequence.
-    pub async fn read_on(&mut self) -> Result<Vec<(Sequence, Half)>, Error> {
+    /// Reads a batch, and returns the receipts in it that have no tag.
+    pub async fn read_on(&mut self) -> Result<Vec<VerifiedReceipt>, Error> {
         let Self { client, sender, timeout, .. } = *self;
         let is_voided = |sequence: &u64| {
             self.fenced.as_ref().is_some_and(|(floor, used)| sequence >= floor && !used.contains(sequence))
@@ -63,8 +61,10 @@ impl Past<'_> {
         } else if lost.len() == AT_ONCE && self.waived.is_some_and(|entries| self.unread > entries) {
             self.pass_fenced().await;
         }
-        let mut halves = Vec::new();
-        for saved in found.iter().filter_map(|it| if let Found::Receipt(it) = it { Some(it) } else { None }) {
+        let mut untagged = Vec::new();
+        for saved in
+            found.into_iter().filter_map(|it| if let Found::Receipt(it) = it { Some(it) } else { None })
+        {
             if let Outcome::Fenced(fenced) = saved.outcome() {
                 let bits = |&(index, word): &(u32, u64)| {
                     let first = fenced.floor.0 + 64 * u64::from(index);
@@ -72,13 +72,11 @@ impl Past<'_> {
                 };
                 self.fenced = Some((fenced.floor.0, fenced.used.iter().flat_map(bits).collect()));
             }
-            // A gateway has nonces too, and nearly always a later deadline. It imports its own keys.
-            let request = saved.request();
-            if request.tag().is_none() && request.deadline() <= Some(NO_DEADLINE) {
-                halves.extend(request.nonce().map(|half| (request.id().sequence, half)));
+            if saved.request().tags().next().is_none() {
+                untagged.push(*saved);
             }
         }
-        Ok(halves)
+        Ok(untagged)
     }
 
     /// More sequences are lost than entries, so a lost fence has voided some, and it may have voided billions. They are crossed in

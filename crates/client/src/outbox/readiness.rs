@@ -17,24 +17,37 @@ use crate::{Client, Error, Sequences, VerifiedReceipt};
 /// The file by which a folder remembers it.
 const READY: &str = "ready";
 
-/// How the ledger has all of a sender's keys.
+/// How the ledger has all of a sender's keys. Unless one of these is set, it has each one's tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Kept {
-    /// It has each one's tag.
-    Whole,
+pub(super) struct Kept {
     /// Of some it has only [half](super::halves).
-    SomeByHalf,
+    pub halves: bool,
+    /// Of some it may have only [the order](super::lookalikes).
+    pub lookalikes: bool,
 }
 
 impl Kept {
-    const ALL: [Self; 2] = [Self::Whole, Self::SomeByHalf];
+    pub const WHOLE: Self = Self { halves: false, lookalikes: false };
+    /// Each import's word is true by itself, so the one that asks least comes first.
+    const ALL: [Self; 4] = [
+        Self::WHOLE,
+        Self { halves: true, lookalikes: false },
+        Self { halves: false, lookalikes: true },
+        Self { halves: true, lookalikes: true },
+    ];
+
+    fn words(self) -> &'static str {
+        match (self.halves, self.lookalikes) {
+            (false, false) => "whole",
+            (true, false) => "halves",
+            (false, true) => "lookalikes",
+            (true, true) => "halves and lookalikes",
+        }
+    }
 
     /// What the file says. Release 0.4.0 left it empty, as a failing disk may, so the ledger is asked again about any other text.
-    fn text(self) -> &'static [u8] {
-        match self {
-            Self::Whole => b"whole\n",
-            Self::SomeByHalf => b"halves\n",
-        }
+    fn text(self) -> Vec<u8> {
+        format!("{}\n", self.words()).into()
     }
 
     fn in_folder(folder: &Path) -> std::io::Result<Option<Self>> {
@@ -44,10 +57,10 @@ impl Kept {
 
     /// That of the key whose use says so. No argument of a command can hold its zero byte.
     fn tag(self) -> KeyTag {
-        tag_of(match self {
-            Self::Whole => "\0imported",
-            Self::SomeByHalf => "\0imported with halves",
-        })
+        match self {
+            Self::WHOLE => tag_of("\0imported"),
+            _ => tag_of(&format!("\0imported with {}", self.words())),
+        }
     }
 }
 
@@ -63,7 +76,7 @@ impl Client {
 impl Outbox {
     /// Whether the sender's outbox under `folder` has learned that the ledger has the whole tag of each of its keys.
     pub fn knows_all_keys_are_kept(folder: &Path, network: NetworkId, sender: Sender) -> bool {
-        Kept::in_folder(&folder_in(folder, network, sender)).is_ok_and(|kept| kept == Some(Kept::Whole))
+        Kept::in_folder(&folder_in(folder, network, sender)).is_ok_and(|kept| kept == Some(Kept::WHOLE))
     }
 
     /// Returns the sequences to sign a new key's request above. It fails unless the ledger has all of the sender's keys.
@@ -87,14 +100,14 @@ impl Outbox {
         let kept = self.sequences_with_tags(client, timeout).await?.1;
         let has_older_network = has_older_network(self.network, self.sender);
         if kept == TagsKept::Always && !has_older_network {
-            return self.write_ready(Kept::Whole, timeout);
+            return self.write_ready(Kept::WHOLE, timeout);
         }
         if let Some(kept) = self.declared(client, timeout).await? {
             self.write_ready(kept, timeout)
         } else if !has_older_network && began_with_tags(client, timeout).await {
             // So no other folder need follow the checkpoints back.
-            self.declare_all_imported(client, Kept::Whole, timeout).await?;
-            self.write_ready(Kept::Whole, timeout)
+            self.declare_all_imported(client, Kept::WHOLE, timeout).await?;
+            self.write_ready(Kept::WHOLE, timeout)
         } else {
             Err(OutboxError::NeedsUpgrade(format!(
                 "the ledger may lack keys that {0} used before protocol version 3 or before an export; run `epochal outbox \
@@ -154,7 +167,7 @@ impl Outbox {
     }
 
     pub(super) fn write_ready(&self, kept: Kept, timeout: Duration) -> Result<(), OutboxError> {
-        self.locked(timeout, || Ok(replace_privately(&self.folder.join(READY), kept.text())?))
+        self.locked(timeout, || Ok(replace_privately(&self.folder.join(READY), &kept.text())?))
     }
 }
 
