@@ -109,6 +109,9 @@ fn report(verdict: Verdict, has_read_archive: bool, output: Output) -> Result<()
     lines.extend(
         state.map(|position| format!("state        matches the certified root at position {position}")),
     );
+    if state.is_none() && !has_read_archive && problems.is_empty() {
+        lines.push("state        unproved; no certificate of a current committee vouches for it".into());
+    }
     lines.extend(problems.iter().map(|problem| format!("PROBLEM      {problem}")));
     let shown = output.show(
         json!({ "checkpoints": checkpoints, "proved": proved, "unproved": unproved, "pruned": pruned,

@@ -40,6 +40,12 @@ pub enum Error {
     /// This node has no ledger at a commit proof.
     #[error("this node has no complete state to build on; use another survivor's home")]
     NoState,
+    /// The certificate beside this node's ledger is not its committee's, or is for another state.
+    #[error(
+        "this node's state is not one that its committee certified, so somebody has edited its data; use another survivor's home, \
+         or restore another backup"
+    )]
+    Uncertified,
     /// This node stopped in the middle of a replay, so it cannot tell which blocks follow its ledger.
     #[error(
         "this node was replaying the log, and no report's entries lead it on to a certificate; use another survivor's home, or \

@@ -20,6 +20,9 @@ pub struct Export {
     pub claimed_position: Position,
     /// Whether a blocking set of witnesses shows that the log ends with this ledger.
     pub is_whole_log: bool,
+    /// How many closes the survivor knows of beyond this ledger. With any, the keys that certified it have retired. With two or
+    /// more, nothing shows even that those were a committee's keys.
+    pub closes_behind: u64,
 }
 
 impl Export {
@@ -32,7 +35,8 @@ impl Export {
         let is_whole_log =
             claimed_position <= log.ledger.tip().ledger_head.position && log.is_whole_log(&reports, own)?;
         let network = log.seating.network;
-        Ok(Self { network, ledger: log.ledger, own_position, claimed_position, is_whole_log })
+        let closes_behind = own.checkpoint.checkpoint.epoch().0.saturating_sub(log.seating.epoch().0);
+        Ok(Self { network, ledger: log.ledger, own_position, claimed_position, is_whole_log, closes_behind })
     }
 }
 

@@ -3,7 +3,7 @@
 use epochal_ledger::{Execution, FreshKeys, Ledger};
 use epochal_protocol::{
     BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, CommitProof, Committee, Content, Entry,
-    Epoch, Invalid, LedgerHead, Position, PublicKey, QuorumSignature, Time,
+    Epoch, Hash, Invalid, LedgerHead, Position, PublicKey, Qc, QuorumSignature, Time,
 };
 use epochal_storage::{RecoveredState, Store};
 
@@ -25,6 +25,9 @@ pub struct Rebuilt {
     found: LedgerHead,
     /// How far the ledger is known to be committed. What follows has only a QC.
     settled: Position,
+    /// Whether a certificate has been seen for all of the ledger's head, at its finding or since. Until then its state is only
+    /// the disk's word, and the disk may be a backup that somebody has edited.
+    is_certified: bool,
     endorsers: Endorsers,
     pub executions: Vec<Execution>,
     pub checkpoints: Vec<CertifiedCheckpoint>,
@@ -45,10 +48,11 @@ impl Rebuilt {
         endorsers: Endorsers,
     ) -> Result<Self, Error> {
         let found = ledger.tip().ledger_head;
-        let block = match commit_proof {
-            Some(CommitProof::Commit(qc)) => qc.vote_data.commits.map(|commit| commit.block),
+        let qc = match commit_proof {
+            Some(CommitProof::Commit(qc)) => Some(qc),
             _ => None,
         };
+        let block = qc.as_ref().and_then(|qc| qc.vote_data.commits).map(|commit| commit.block);
         let close = read_checkpoint(store, found.epoch)?;
         let (opening, committed) =
             match close.filter(|close| block.is_none() && close.checkpoint.ledger_head == found) {
@@ -58,7 +62,16 @@ impl Rebuilt {
                     (read_checkpoint(store, seated_by)?.ok_or(Error::NoState)?, block)
                 }
             };
+        let is_certified = match qc {
+            Some(qc) => {
+                let named = qc.vote_data.commits.map(|commit| roots(commit.ledger_head));
+                let is_signed = Qc::clone(&qc).verify(&opening.checkpoint.next_committee()?).is_ok();
+                (is_signed && named == Some(roots(found))).then_some(true).ok_or(Error::Uncertified)?
+            }
+            None => roots(opening.checkpoint.ledger_head) == roots(found),
+        };
         Ok(Self {
+            is_certified,
             ledger,
             seating: opening.checkpoint.clone(),
             opening,
@@ -129,6 +142,7 @@ impl Rebuilt {
         self.check_none_is_later(reports, own)?;
         match unreached {
             Some(held) => Err(Error::Behind(held.node)),
+            None if !self.is_certified => Err(Error::InReplay),
             None => Ok(unsigned),
         }
     }
@@ -153,7 +167,6 @@ impl Rebuilt {
         if let Some(rival) = rival {
             return Err(rival.refusal());
         }
-        let roots = |head: LedgerHead| (head.position, head.log_root, head.state_root);
         let tip = roots(self.ledger.tip().ledger_head);
         certified.into_iter().any(|head| roots(head) == tip).then_some(()).ok_or(Error::InReplay)
     }
@@ -266,6 +279,7 @@ impl Rebuilt {
         let mut copies = held_checkpoints(reports).filter(|(_, copy)| copy.checkpoint == checkpoint);
         let signed = copies.find_map(|(_, copy)| Some(copy.clone().verify(committee).ok()?.into_inner()));
         let close = if signed.is_some() || recovered.is_some() { Close::Proved } else { Close::Unsigned };
+        self.is_certified |= matches!(close, Close::Proved);
         self.checkpoints.push(signed.unwrap_or_else(|| checkpoint.certified_by(QuorumSignature::NONE)));
         (self.committed, self.seating) = (Some(checkpoint.root()), checkpoint);
         Some(close)
@@ -369,7 +383,9 @@ impl Rebuilt {
             self.keep(execution)?;
         }
         self.settled = head.position;
-        self.ledger.adopt(head).then_some(()).ok_or(false_report)
+        self.ledger.adopt(head).then_some(()).ok_or(false_report)?;
+        self.is_certified = true;
+        Ok(())
     }
 
     /// The ordinary checkpoint that ends the epoch, if the ledger has reached its close.
@@ -449,6 +465,11 @@ fn trusted_close<'a>(
     let ancestors = std::iter::successors(Some(&own.checkpoint.checkpoint), parent);
     let trusted = Vec::from_iter(ancestors.chain(own.earlier.iter().map(|held| &held.checkpoint)));
     unsigned_closes(reports, seating).find(|(_, held)| trusted.contains(held))
+}
+
+/// What a certificate fixes of a ledger. An empty block changes none of it.
+fn roots(head: LedgerHead) -> (Position, Hash, Hash) {
+    (head.position, head.log_root, head.state_root)
 }
 
 fn is_close(execution: &Execution) -> bool {

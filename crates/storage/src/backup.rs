@@ -2,22 +2,24 @@
 //!
 //! The copy is what a power loss might have left: pages of mixed ages, and a log with every effect that
 //! they could lack. Every page of it is hashed and held against the logged state root, and it is then recovered in the
-//! usual way. Its segments, checkpoints and manifests are read back too, and mended from their parity if need be.
+//! usual way. Its segments, checkpoints and manifests are read back too, and mended from their parity if need be. The segments must
+//! be of one log, and the checkpoints of one chain. Whether that is the true one is for the node and for `verify` to say.
 //!
 //! A copy ends with a list of its files, since nothing else would show that a segment or a checkpoint has gone since. A
 //! node deletes the list when it opens the folder.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochal_ledger::Ledger;
 use epochal_protocol::{LedgerHead, NetworkId};
 
-use crate::data_dir::{DataDir, SegmentFile};
+use crate::data_dir::DataDir;
 use crate::disk::{frame, parity};
 use crate::error::Result;
-use crate::file_names::{INDEX, MANIFEST, SegmentName, UNFINISHED};
+use crate::file_names::{FOREIGN, INDEX, MANIFEST, SegmentName, SenderRanges, UNFINISHED};
+use crate::log::hashing::{self, Dispute, Hashed};
 use crate::log::reread;
-use crate::log::scan::scan_segment;
 use crate::state::file::{self as state_file, StateFile};
 use crate::state::pages;
 use crate::state::redone_root::{MAX_EFFECTS_BYTES, redone_root};
@@ -47,7 +49,7 @@ pub fn restore_data(
     copy_data(from, to, progress)
 }
 
-/// Fails if the folder has a list, and lacks any file of that list or holds it at another size.
+/// Fails if the folder has a list, and lacks any file of that list, holds it at another size, or holds history that is not listed.
 pub fn check_list(folder: &dyn Disk) -> Result<()> {
     let Some(file) = folder.open(LIST)? else { return Ok(()) };
     let mut bytes = vec![0; file.size()? as usize];
@@ -63,14 +65,25 @@ pub fn check_list(folder: &dyn Disk) -> Result<()> {
     if lines.next_back() != Some(END_OF_LIST) {
         return Err(damaged());
     }
-    let mut missing = Vec::new();
+    let is_history = |name: &String| {
+        name.split('.').next().and_then(SegmentName::parse).is_some()
+            || checkpoints::epoch_of(name).is_some()
+            || SenderRanges::parse(name).is_some()
+    };
+    let (mut missing, mut unlisted) =
+        (Vec::new(), BTreeSet::from_iter(folder.list()?.into_iter().filter(is_history)));
     for line in lines {
         let (name, size) = line.split_once(' ').ok_or_else(damaged)?;
+        unlisted.remove(name);
         if folder.open(name)?.map(|file| file.size()).transpose()? != Some(size.parse().or(Err(damaged()))?) {
             missing.push(name);
         }
     }
-    if missing.is_empty() { Ok(()) } else { Err(StoreError::Incomplete(missing.join(", "))) }
+    match (missing.is_empty(), unlisted.is_empty()) {
+        (false, _) => Err(StoreError::Incomplete(missing.join(", "))),
+        (true, false) => Err(StoreError::Unlisted(Vec::from_iter(unlisted).join(", "))),
+        (true, true) => Ok(()),
+    }
 }
 
 fn write_list(folder: &dyn Disk) -> Result<()> {
@@ -146,6 +159,7 @@ fn copy_if(
             && name != reread::FILE
             && name != turn::FILE
             && !name.ends_with(UNFINISHED)
+            && !name.starts_with(FOREIGN)
             && !state_file::is_state_file(name)
     };
     from.list()?.iter().rev().filter(|name| is_wanted(name)).try_for_each(&mut copy)?;
@@ -158,7 +172,7 @@ fn copy_if(
     for name in names.iter().filter_map(|name| parity::protected_by(name)) {
         parity::mend(&*to, name)?;
     }
-    check_sealed_segments(&dir, &names)?;
+    check_segments(&dir, &names)?;
     check_checkpoints_and_manifests(&dir, &names)?;
     let log = recovery::read_log(&dir, &names)?;
     if let Some(segment) = log.damaged {
@@ -179,31 +193,40 @@ fn copy_if(
     Ok(ledger.tip().ledger_head)
 }
 
-/// Fails unless each segment that has an index holds all the entries that it should, or has been pruned. Recovery reads
-/// only the others.
-fn check_sealed_segments(dir: &DataDir, names: &[String]) -> Result<()> {
-    for index in names {
-        let Some((name, leaves)) = SegmentName::parse_beside(index, INDEX) else { continue };
-        let Some(file) = dir.disk().open(&name.to_string())? else {
-            if names.binary_search(&name.beside(&leaves, MANIFEST)).is_ok() {
-                continue;
-            }
-            return Err(StoreError::Damaged(name.to_string()));
-        };
-        let mut next = Some(leaves.start);
-        let found = scan_segment(&SegmentFile { name, file: file.clone() }, |_, _, new_nodes| {
-            next = (next == Some(new_nodes.before().leaves())).then(|| new_nodes.after().leaves());
-            Ok(())
-        })?;
-        if found.damaged || next != Some(leaves.end) {
+/// Hashes every segment. Fails unless each that has an index holds all the entries that it should, or has been pruned, and unless
+/// they agree wherever they meet. An index that does not follow from its segment is written anew.
+fn check_segments(dir: &DataDir, names: &[String]) -> Result<()> {
+    let mut indexed = BTreeMap::new();
+    for (name, leaves) in names.iter().filter_map(|index| SegmentName::parse_beside(index, INDEX)) {
+        let has = |file: String| names.binary_search(&file).is_ok();
+        if !has(name.to_string()) && !has(name.beside(&leaves, MANIFEST)) {
             return Err(StoreError::Damaged(name.to_string()));
         }
-        file.advise(Advice::Done);
+        indexed.insert(name, leaves);
     }
-    Ok(())
+    let mut runs = Vec::new();
+    for name in names.iter().filter_map(|name| SegmentName::parse(name)) {
+        let segment = dir.open_segment(name)?;
+        let hashed = Hashed::of(&segment, &BTreeSet::new())?;
+        // Recovery judges the damage in the others.
+        if let Some(leaves) = indexed.get(&name) {
+            let (_, index) = hashed.whole(leaves).ok_or_else(|| StoreError::Damaged(name.to_string()))?;
+            if !index.is_written_in(&*dir.open(&name.beside(leaves, INDEX))?)? {
+                index.write(dir.disk(), &name.beside(leaves, INDEX))?;
+            }
+            segment.file.advise(Advice::Done);
+        }
+        runs.extend(hashed.runs.into_iter().map(|run| (name, run)));
+    }
+    match hashing::disputes(&mut runs, |name, marks| Hashed::of(&dir.open_segment(name)?, marks))?.pop() {
+        Some(Dispute { between: [one, other], .. }) => {
+            Err(StoreError::Mixed(one.to_string(), other.to_string()))
+        }
+        None => Ok(()),
+    }
 }
 
-/// A node does not start without its checkpoints, and cannot read a pruned segment without its manifest.
+/// A node does not start without its checkpoints, which must be one chain, and cannot read a pruned segment without its manifest.
 fn check_checkpoints_and_manifests(dir: &DataDir, names: &[String]) -> Result<()> {
     for name in names.iter().filter(|name| checkpoints::epoch_of(name).is_some() || name.ends_with(MANIFEST))
     {
@@ -211,7 +234,13 @@ fn check_checkpoints_and_manifests(dir: &DataDir, names: &[String]) -> Result<()
             return Err(StoreError::Damaged(name.clone()));
         }
     }
-    Ok(())
+    match dir.checkpoints().link()?.pop() {
+        Some(foreign) => {
+            let later = dir.checkpoints().next_filed(foreign).expect("a later one has disowned it");
+            Err(StoreError::Mixed(checkpoints::file_name(foreign), checkpoints::file_name(later)))
+        }
+        None => Ok(()),
+    }
 }
 
 /// The network to which a data folder belongs, or `None` if it holds no checkpoint.

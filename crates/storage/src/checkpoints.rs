@@ -5,11 +5,14 @@
 //! that was once synced is always in the newest segment or in its own file.
 //!
 //! A filed checkpoint is then given [parity], from which it is mended when a read finds it rotten.
+//!
+//! Each names the digest of the one before, and the node holds the newest against its trust. So a start reads them all, and one
+//! that its successor does not name counts as missing. Its file stays until the true one replaces it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch, Hash};
 use parking_lot::Mutex;
 
 use crate::disk::frame::{self, Frame, Frames};
@@ -34,13 +37,29 @@ pub struct Checkpoints {
     protecting: Mutex<()>,
 }
 
+#[derive(Default)]
 struct Held {
     filed: BTreeSet<Epoch>,
     unfiled: BTreeMap<Epoch, Kept>,
+    /// The digests of those that have been linked or added.
+    digests: BTreeMap<Epoch, Hash>,
     /// The filed ones whose parity is due to be made or checked.
     parity_due: BTreeSet<Epoch>,
-    /// A damaged one has been deleted, and nobody has been told.
+    /// A damaged or foreign one has been dropped, and nobody has been told.
     has_lost_one: bool,
+}
+
+impl Held {
+    fn forget(&mut self, epoch: Epoch) {
+        self.has_lost_one |= self.filed.remove(&epoch);
+        self.parity_due.remove(&epoch);
+        self.digests.remove(&epoch);
+    }
+}
+
+/// Whether a checkpoint names a parent, and that has another digest.
+fn disowns(child: &Checkpoint, parent: Hash) -> bool {
+    child.previous != Hash::ZERO && !child.descends_from(parent)
 }
 
 /// The name of the file for an epoch's checkpoint.
@@ -76,16 +95,64 @@ impl Checkpoints {
         let parity_due = &filed - &protected;
         Self {
             disk,
-            held: Mutex::new(Held { filed, unfiled: BTreeMap::new(), parity_due, has_lost_one: false }),
+            held: Mutex::new(Held { filed, parity_due, ..Held::default() }),
             filing: Mutex::new(()),
             protecting: Mutex::new(()),
         }
     }
 
-    /// Adds a checkpoint as unfiled, and says whether it is new. If it is, the caller must log it.
-    pub fn add(&self, checkpoint: &Kept) -> bool {
-        let (mut held, epoch) = (self.held.lock(), checkpoint.checkpoint.epoch());
-        !held.filed.contains(&epoch) && held.unfiled.insert(epoch, checkpoint.clone()).is_none()
+    /// Reads every filed checkpoint from the newest down, past the page cache, and drops those that are not of its chain. Gives
+    /// their epochs. The caller learns of every loss from [`Self::latest_run`].
+    pub fn link(&self) -> Result<Vec<Epoch>> {
+        let (mut later, mut foreign) = (None::<Kept>, Vec::new());
+        for epoch in self.filed_except(&BTreeSet::new()).into_iter().rev() {
+            self.disk.open(&file_name(epoch))?.inspect(|file| file.advise(Advice::Done));
+            let Some(kept) = self.read(epoch)? else { continue };
+            let digest = kept.checkpoint.digest();
+            let is_foreign = later.as_ref().map(|later| &later.checkpoint).is_some_and(|later| {
+                later.network != kept.checkpoint.network
+                    || (later.epoch() == epoch.next() && disowns(later, digest))
+            });
+            if is_foreign {
+                tracing::warn!(
+                    "{} is not of the chain of the later checkpoints, and will not be served",
+                    file_name(epoch)
+                );
+                self.held.lock().forget(epoch);
+                foreign.push(epoch);
+            } else {
+                self.held.lock().digests.insert(epoch, digest);
+                later = Some(kept);
+            }
+        }
+        self.take_loss();
+        Ok(foreign)
+    }
+
+    /// Adds a true checkpoint as unfiled, and says whether it is new. If it is, the caller must log it. It takes the place of any
+    /// other for its epoch, and a parent that it does not name is dropped.
+    pub fn add(&self, kept: &Kept) -> bool {
+        let (checkpoint, digest) = (&kept.checkpoint, kept.checkpoint.digest());
+        let (mut held, epoch) = (self.held.lock(), checkpoint.epoch());
+        let parent = epoch.0.checked_sub(1).map(Epoch).filter(|parent| held.filed.contains(parent));
+        if let Some(parent) =
+            parent.filter(|it| held.digests.get(it).is_some_and(|&it| disowns(checkpoint, it)))
+        {
+            held.forget(parent);
+        }
+        if held.digests.insert(epoch, digest).is_some_and(|old| old != digest) {
+            held.filed.remove(&epoch);
+            held.unfiled.remove(&epoch);
+        }
+        !held.filed.contains(&epoch) && held.unfiled.insert(epoch, kept.clone()).is_none()
+    }
+
+    /// Adds one that a start has found in a segment, which may be of any log. So it replaces none.
+    pub fn add_logged(&self, kept: &Kept) {
+        let (mut held, epoch) = (self.held.lock(), kept.checkpoint.epoch());
+        if !held.filed.contains(&epoch) {
+            held.unfiled.entry(epoch).or_insert_with(|| kept.clone());
+        }
     }
 
     /// The checkpoints that only the log holds.
@@ -106,11 +173,13 @@ impl Checkpoints {
             return Ok(());
         }
         for checkpoint in &unfiled {
-            let mut frames = Frames::at(0);
+            let (mut frames, name) = (Frames::at(0), file_name(checkpoint.checkpoint.epoch()));
             frames.push(checkpoint);
-            disk::write_whole(&*self.disk, &file_name(checkpoint.checkpoint.epoch()), |file| {
-                frames.write(file)
-            })?;
+            // The parity of a foreign one could bring it back.
+            if self.disk.open(&parity::name_for(&name))?.is_some() {
+                self.disk.remove(&parity::name_for(&name))?;
+            }
+            disk::write_whole(&*self.disk, &name, |file| frames.write(file))?;
         }
         self.disk.sync_dir()?;
         let mut held = self.held.lock();
@@ -185,15 +254,19 @@ impl Checkpoints {
         if checkpoint.is_none() {
             tracing::warn!("{name} is damaged, and will not be served");
             self.remove(epoch)?;
-            let mut held = self.held.lock();
-            held.has_lost_one |= held.filed.remove(&epoch);
+            self.held.lock().forget(epoch);
         }
         Ok(checkpoint)
     }
 
-    /// Whether a damaged checkpoint has been deleted since the last call.
+    /// Whether a damaged or foreign checkpoint has been dropped since the last call.
     pub fn take_loss(&self) -> bool {
         std::mem::take(&mut self.held.lock().has_lost_one)
+    }
+
+    /// The earliest that is filed.
+    pub fn first_filed(&self) -> Option<Epoch> {
+        self.held.lock().filed.first().copied()
     }
 
     /// The first that is filed after this epoch, or else the first of all.

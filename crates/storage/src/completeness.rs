@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_ledger::{HistoryPolicy, Ledger, Page, PageIndex, Tip};
-use epochal_protocol::{Epoch, Position};
+use epochal_protocol::{Checkpoint, Epoch, Hash, LedgerHead, Position};
 
 use crate::archive::Manifest;
 use crate::data_dir::DataDir;
@@ -17,9 +17,11 @@ use crate::error::Result;
 use crate::file_names::{INDEX, LOST, MANIFEST, SegmentName};
 use crate::log::bridge_check::last_unproved;
 use crate::log::bridges;
+use crate::log::reader::Reader;
 use crate::public::{self, Layout, Standing};
+use crate::recovery::LogEnd;
 use crate::state::file::StateFile;
-use crate::{Archive, Disk, Options, StoreError, recovery};
+use crate::{Archive, Disk, Options, StoreError, checkpoints, disk, recovery};
 
 /// Says whether a public archive shows the volume of this number.
 type VolumeCheck = fn(&DataDir, &Arc<dyn Archive>, Layout, u64) -> bool;
@@ -47,6 +49,30 @@ pub fn read_pages(data: Arc<dyn Disk>, mut visit: impl FnMut(PageIndex, &Page)) 
     Ok(ledger.tip().clone())
 }
 
+/// The root that the log in a folder had at a length, if its segments show that this leads to a later checkpoint. It writes nothing,
+/// and the node may be running.
+pub(crate) fn root_leading_to(data: &Arc<dyn Disk>, len: u64, close: &LedgerHead) -> Result<Option<Hash>> {
+    let names = data.list()?;
+    let dir = DataDir::new(Arc::new(Overlay::new(data.clone())), Options::default(), &names);
+    // A folder that cannot be read has nothing to say.
+    let Ok(LogEnd { head: Some(head), .. }) = recovery::read_log(&dir, &names) else { return Ok(None) };
+    dir.catalog().set_written(&head.tip.ledger_head);
+    bridges::load(&dir)?;
+    Reader::new(&dir).root_leading_to(len, (close.position.0, close.log_root))
+}
+
+/// The entries that a folder has sent to its archive, and the last checkpoint that must have gone there before them. The node may be running.
+pub(crate) fn uploaded(data: &dyn Disk) -> Result<(Vec<Range<Position>>, Option<Epoch>)> {
+    let names = data.list()?;
+    let manifests = names.iter().filter_map(|name| SegmentName::parse_beside(name, MANIFEST));
+    let leaves = Vec::from_iter(manifests.map(|(_, leaves)| leaves));
+    // A segment can reach the archive a moment before the checkpoint that ends it.
+    let last = leaves.iter().map(|leaves| leaves.start).max();
+    let is_due = |it: &Checkpoint| Some(it.ledger_head.position.0) < last;
+    let newest = checkpoints::newest_where(|name| disk::existing(data, name), &names, is_due)?;
+    Ok((merge(leaves.into_iter()), newest.map(|newest| newest.epoch())))
+}
+
 fn recover_running(data: &Arc<dyn Disk>) -> Result<(StateFile, Ledger)> {
     /// A node that writes its state meanwhile spoils an attempt.
     const ATTEMPTS: usize = 3;
@@ -68,7 +94,7 @@ fn recover(data: Arc<dyn Disk>, archives: Options) -> Result<(DataDir, StateFile
 /// The checkpoints and the entries that are neither in a recovered folder, nor in its archives, nor waived.
 pub(crate) fn missing(dir: &DataDir, ledger: &Ledger, shows: VolumeCheck) -> Result<Vec<String>> {
     let (head, policy) = (ledger.tip().ledger_head, ledger.committed().history_policy());
-    dir.catalog().set_written(head.position);
+    dir.catalog().set_written(&head);
     let (names, mut missing) = (dir.disk().list()?, Vec::new());
     let mut add = |gaps: Vec<Range<Position>>, why: &str| {
         for gap in gaps {
@@ -89,7 +115,10 @@ pub(crate) fn missing(dir: &DataDir, ledger: &Ledger, shows: VolumeCheck) -> Res
     bridges::load(dir)?;
     missing.extend(last_unproved(dir, policy)?.map(|last| format!("the proofs of positions up to {last} (a running node asks its peers for them; if no node serves those entries, restore `bridges` or waive them)")));
     let mut later = head.position;
-    for epoch in (0..head.epoch.0).rev() {
+    dir.checkpoints().link()?;
+    let newest =
+        dir.checkpoints().latest_run()?.map_or(Epoch(0), |(latest, _)| latest.checkpoint.epoch().next());
+    for epoch in (0..head.epoch.max(newest).0).rev() {
         let Some(held) = dir.checkpoints().read(Epoch(epoch))? else {
             missing.extend((!policy.waives_checkpoints_before(later)).then(|| format!("checkpoint {epoch}")));
             break;

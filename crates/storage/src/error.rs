@@ -25,6 +25,19 @@ pub enum StoreError {
     /// The named file or object is missing, or fails its checksum or hash.
     #[error("{0} is damaged")]
     Damaged(String),
+    /// The log ends in a head that differs from the one which its certificate names.
+    #[error(
+        "the log's last head is not the one that its certificate names, so somebody has edited this data; use another copy, or an empty folder"
+    )]
+    Uncertified,
+    /// These two files of a copy cannot both be of one log.
+    #[error(
+        "{0} and {1} are of different logs; use another copy, or take out the one that `epochal verify` finds false"
+    )]
+    Mixed(String, String),
+    /// A backup holds these files, and its list does not name them.
+    #[error("the backup holds files that are not in its list, and may be of another log; take them out: {0}")]
+    Unlisted(String),
     /// A backup lacks these files, or holds them at the wrong size.
     #[error("the backup is incomplete; missing or cut short: {0}")]
     Incomplete(String),

@@ -6,6 +6,8 @@ use std::ops::Range;
 
 /// The suffix of a file that is still being written. Start-up deletes such files.
 pub const UNFINISHED: &str = ".unfinished";
+/// The prefix of the files of a segment that was found to be of another log. Nothing reads or deletes them.
+pub const FOREIGN: &str = "foreign-";
 /// The extension of a sealed segment's index.
 pub const INDEX: &str = "index";
 /// The extension of the hashes of what was uploaded of a segment.

@@ -60,4 +60,7 @@ pub use task::{
     ArchiveReport, Committed, EffectsMark, EffectsRun, Lane, Recovered, RecoveredState, StateSyncResult,
     StateSyncTask, SyncBegun, SyncProgress, SyncStart, Tags, Task, TaskResult, Unserved,
 };
-pub use verify::{Trusted, Verdict, verify_archive, verify_archive_under, verify_backup, verify_data};
+pub use verify::{
+    Home as TrustedHome, Trusted, Verdict, verify_archive, verify_archive_of, verify_archive_under,
+    verify_backup, verify_data,
+};

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochal_ledger::Ledger;
 use epochal_protocol::{Block, Position};
 
+use crate::StoreError;
 use crate::data_dir::{DataDir, SegmentFile};
 use crate::disk::{self, frame, parity};
 use crate::error::Result;
@@ -39,6 +40,8 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
     let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentName::parse(name)).collect();
     let has = |file: &str| names.binary_search_by(|name| name.as_str().cmp(file)).is_ok();
     let mut sealed = BTreeMap::new();
+    let found = names.iter().filter_map(|name| SegmentName::parse(name.split('.').next()?));
+    found.for_each(|name| dir.catalog().lineage.doubt(name));
     for name in names {
         match SegmentName::parse_beside(name, INDEX) {
             Some((segment, leaves)) if segments.contains(&segment) && !sealed.contains_key(&segment) => {
@@ -113,7 +116,7 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
                 if let Some(leaves) = uploaded(MANIFEST).filter(|_| scan.damaged) {
                     dir.catalog().insert(Segment { name, leaves, stage: Stage::Pruned });
                 }
-                scan.checkpoints.iter().for_each(|checkpoint| _ = dir.checkpoints().add(checkpoint));
+                scan.checkpoints.iter().for_each(|checkpoint| dir.checkpoints().add_logged(checkpoint));
                 until = scan.head.as_ref().map_or(until, Head::position);
                 if may_hold_head
                     && (scan.damaged || parity::Growing::shows_damage(dir.disk(), &name.to_string())?)
@@ -126,6 +129,9 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
             }
         }
         end.segments.extend((name.kind == Kind::Log).then_some(LogSegment { name, until, index }));
+    }
+    if end.head.as_ref().is_some_and(|head| !head.is_consistent()) {
+        return Err(StoreError::Uncertified);
     }
     end.segments.reverse();
     end.blocks.retain(|block| end.head.as_ref().is_none_or(|head| head.awaits(block.header())));

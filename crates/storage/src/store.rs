@@ -10,6 +10,7 @@
 //! - A segment is deleted only once recovery needs none of its effects.
 
 mod indexing;
+mod syncing;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,8 +20,8 @@ use epochal_consensus::{Keyring, Pledge, Signed, SigningRecord};
 use epochal_ledger::{Execution, Genesis, HistoryPolicy, PageIndex, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    Block, CertifiedCheckpoint, Checkpoint, CommitProof, Fenced, Hash, Position, QuorumSignature, Receipt,
-    RequestId,
+    Block, CertifiedCheckpoint, Checkpoint, CommitProof, Fenced, Position, ProvedEntries, QuorumSignature,
+    Receipt, RequestId,
 };
 use parking_lot::Mutex;
 
@@ -31,7 +32,7 @@ use crate::error::Result;
 use crate::file_names::{Kind, SegmentName};
 use crate::log::backfill::Backfill;
 use crate::log::bridge_check::BridgeCheck;
-use crate::log::catalog::Stage;
+use crate::log::lineage::{self, Reach};
 use crate::log::protect::Protector;
 use crate::log::reader::Reader;
 use crate::log::record::Head;
@@ -43,23 +44,19 @@ use crate::log::{bridge_file, bridges, remains};
 use crate::log::{effects_reader, maintenance};
 use crate::public::{self, Keeper, Standing};
 use crate::reexecution::{Progress, Reexecution};
-use crate::salvage_task::{SalvageNeed, SalvageStep};
 use crate::scattered;
 use crate::signing::SigningFolder;
-use crate::state::effects::LogSegment;
 use crate::state::file::StateFile;
 use crate::state::pages::{PAGES_AT_ONCE, Pages};
-use crate::state::redo::Redo;
-use crate::state::salvage::{Salvage, offer};
+use crate::state::salvage::offer;
 use crate::state::scrub::{PageReadBack, PageScrub, restore};
+use crate::state::sync::StateSync;
 use crate::state::sync::journal::Journal;
-use crate::state::sync::{Remainder, StateSync};
 use crate::state::sync_effects;
-use crate::state::watermarks::Watermarks;
 use crate::state::write_back::ChangeQueue;
 use crate::task::{
-    ArchiveReport, EffectsMark, Lane, Recovered, RecoveredState, StateSyncResult, StateSyncTask, Tags, Task,
-    TaskResult, Unserved,
+    ArchiveReport, Lane, Recovered, RecoveredState, StateSyncResult, StateSyncTask, Tags, Task, TaskResult,
+    Unserved,
 };
 use crate::{Archive, Disk, Options, StoreError, backup, evidence, parallel, recovery, turn};
 
@@ -67,14 +64,6 @@ use crate::{Archive, Disk, Options, StoreError, backup, evidence, parallel, reco
 const WIDE_ARCHIVE: usize = 6;
 
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
-
-/// About how far these blocks take a log that has this `end`. Only execution shows how many entries the ledger adds of its own.
-fn reach_of(blocks: &[Block], end: Position) -> Position {
-    blocks.iter().fold(end, |reach, block| {
-        let committed = block.header().justify.vote_data.commits.map(|commit| commit.ledger_head.position);
-        Position(reach.max(committed.unwrap_or_default()).0 + block.payload.requests().len().max(1) as u64)
-    })
-}
 
 /// A node's storage. It is shared among one thread for each [`Lane`], and one for each archive. Several batches
 /// of reads may run at once.
@@ -88,6 +77,8 @@ pub struct Store {
     page_scrub: Mutex<PageScrub>,
     page_read_back: Mutex<PageReadBack>,
     archiver: Mutex<Option<Archiver>>,
+    /// Entries of a gap that the archive has given, until the background lane takes them.
+    from_archive: Mutex<Vec<ProvedEntries>>,
     keepers: Vec<Mutex<Keeper>>,
     scrub: Mutex<Scrub>,
     protector: Mutex<Protector>,
@@ -256,12 +247,16 @@ impl Store {
             None => None,
         };
         dir.checkpoints().file()?;
+        dir.checkpoints().link()?;
 
         // A segment has one writer in its life, so nothing is ever appended to a torn tail.
         let blocks = end.blocks.iter().map(|block| (block.header().id(), block.clone()));
         let mut log = Log::begin(dir.clone(), dir.create_segment(Kind::Log)?, end.head.clone(), blocks);
         log.write(true)?;
         log.tidy()?;
+        if ledger.is_some() {
+            dir.catalog().anchor_head();
+        }
 
         let commit_proof = end.head.and_then(|head| head.commit_proof);
         let last_commit = commit_proof.clone();
@@ -290,6 +285,7 @@ impl Store {
             page_read_back: Mutex::new(page_read_back),
             background: Mutex::new((state_file, Backfill::default(), None)),
             archiver: Mutex::new(None),
+            from_archive: Mutex::default(),
             keepers,
             scrub: Mutex::default(),
             protector: Mutex::default(),
@@ -388,7 +384,7 @@ impl Store {
         round.note(sender_ranges::summarise(&self.dir).map(|()| false))?;
         let prune = || self.prune(&**archive);
         let mut upload = || {
-            let search = archiver.search(&self.dir, archive);
+            let search = archiver.search(&self.dir, archive, &self.from_archive);
             let checkpoints = archiver.upload_checkpoints(&self.dir, archive).map(|()| false);
             let segments =
                 archiver.upload(&self.dir, archive).into_iter().map(|outcome| outcome.map(|()| true));
@@ -428,6 +424,7 @@ impl Store {
         // While its archive fails, the node is not readable anyway, and no proof would show a bridge to be at fault.
         let can_tell = is_within_reach || self.dir.catalog().pruned().next().is_none();
         let unproved = if can_tell { self.bridge_check.lock().step(&self.dir, &policy)? } else { None };
+        let is_proving = lineage::step(&self.dir, Reach { archive: is_within_reach, large: true })?;
         let mut read_back = self.page_read_back.lock();
         let suspects = read_back.step(&self.pages)?;
         let mut public = self.public.lock();
@@ -435,7 +432,7 @@ impl Store {
         public.is_bridge_check_due &= !can_tell;
         public.suspect_pages.extend(suspects);
         public.is_reading_pages = !read_back.is_done();
-        Ok(is_busy || read_back.has_unread())
+        Ok(is_busy || is_proving || read_back.has_unread())
     }
 
     /// How many segments wait for [`Self::protect`] to make or check their parity.
@@ -457,7 +454,8 @@ impl Store {
     pub fn reread(&self) -> Result<bool, StoreError> {
         let is_within_reach = self.public.lock().is_own_within_reach;
         let archive = self.dir.options().archive.as_ref().filter(|_| is_within_reach);
-        Ok(self.step_reread(&mut self.reread.lock(), archive)?
+        Ok(lineage::step(&self.dir, Reach { archive: is_within_reach, large: true })?
+            | self.step_reread(&mut self.reread.lock(), archive)?
             | self.step_pruned_read_back(archive)?
             | self.step_reexecution()?)
     }
@@ -535,10 +533,17 @@ impl Store {
             && unproved.is_none()
             && !(public.is_bridge_check_due && catalog.missing().next().is_some())
             && catalog.unmeasured().is_empty()
+            && !catalog.is_seeking_fault()
             && !public.is_reread_refused
             && (public.is_own_within_reach || catalog.pruned().next().is_none());
-        let is_reading_back =
-            !catalog.unread().is_empty() || public.is_reading_pages || public.pruned != PrunedReadBack::Done;
+        let reads_back = self.dir.options().reads_back;
+        if reads_back && public.pruned == PrunedReadBack::Done && catalog.has_pruned_to_prove() {
+            public.pruned = PrunedReadBack::Unwanted;
+        }
+        let is_reading_back = !catalog.unread().is_empty()
+            || (reads_back && catalog.is_proving())
+            || public.is_reading_pages
+            || public.pruned != PrunedReadBack::Done;
         let (archives, gaps) =
             (ArchiveReport { exempt, is_readable, is_reading_back, unproved, ..latest }, catalog.gaps());
         let is_news = std::mem::replace(&mut public.reported, archives) != archives;
@@ -766,6 +771,7 @@ impl Store {
                     self.public.lock().reread_wanted = Some(through);
                     // One step is all of a short log. This lane never waits for the archive, nor for a step that does.
                     if let Some(mut reread) = self.reread.try_lock() {
+                        lineage::step(&self.dir, Reach { archive: false, large: false })?;
                         self.step_reread(&mut reread, None)?;
                     }
                 }
@@ -774,6 +780,11 @@ impl Store {
                 Task::StateSync(task) => self.run_state_sync(task, state_file, sync, &mut report)?,
                 _ => return Err(WRONG_LANE),
             }
+        }
+        let pages = std::mem::take(&mut *self.from_archive.lock());
+        if !pages.is_empty() {
+            backfill.keep_all(&self.dir, pages)?;
+            self.report_history(true, &mut report);
         }
         let reexecuted = std::mem::take(&mut self.public.lock().reexecuted);
         for progress in reexecuted {
@@ -795,7 +806,8 @@ impl Store {
         // These are taken before the damage is looked for, and saved or reported after that, so that none which was met is left out.
         let (reread, left) = {
             let mut public = self.public.lock();
-            (public.reread.take(), public.reread_left.take())
+            let is_sure = !self.dir.catalog().is_seeking_fault();
+            (public.reread.take_if(|_| is_sure), public.reread_left.take_if(|_| is_sure))
         };
         let repaired = maintenance::repair(&self.dir, backfill)?;
         // Peers give back the entries, but not their effects.
@@ -834,153 +846,6 @@ impl Store {
         // A sync may lose its servers, and a salvage then needs the effects. So none is spent until there is a state again.
         sync_effects::sweep(self.dir.disk(), state_file.redo_from().unwrap_or_default())?;
         maintenance::sweep(&self.dir, state_file.spent())
-    }
-
-    fn run_state_sync<T: Tags>(
-        &self,
-        task: StateSyncTask<T>,
-        state_file: &mut StateFile,
-        under_way: &mut Option<StateSync>,
-        mut report: impl FnMut(TaskResult<T>),
-    ) -> Result<()> {
-        let result = match (task, under_way.as_mut()) {
-            (StateSyncTask::ReadEffects { .. } | StateSyncTask::Offer(..), _) => return Err(WRONG_LANE),
-            (StateSyncTask::Serve(draft, tag), _) => StateSyncResult::Served(draft.finish(), tag),
-            (StateSyncTask::Begin(start), _) => {
-                let reach =
-                    self.log_head().map(|(end, _, blocks)| reach_of(&blocks, end)).unwrap_or_default();
-                let (sync, begun) =
-                    StateSync::begin(self.dir.disk(), state_file, start, self.log_end(), reach)?;
-                *under_way = Some(sync);
-                self.is_catching_up.store(true, Ordering::Relaxed);
-                StateSyncResult::Begun(begun)
-            }
-            // The sync that it ran beside has ended.
-            (StateSyncTask::Salvage(_), None) => StateSyncResult::Salvage(SalvageNeed::Retry),
-            (_, None) => return Err(StoreError::Misuse("sync the state without beginning to")),
-            (StateSyncTask::Hash(chunk), Some(sync)) => {
-                StateSyncResult::Hashed(chunk, sync.hash(state_file, chunk)?)
-            }
-            (StateSyncTask::Write(chunk, position), Some(sync)) => {
-                sync.write(state_file, &chunk, position)?;
-                sync.memory.add_pages(chunk.pages().count(), self.dir.options().cache_bytes);
-                StateSyncResult::Written
-            }
-            (StateSyncTask::KeepEffects(effects), Some(sync)) => {
-                sync.keep(effects)?;
-                StateSyncResult::Recorded
-            }
-            (StateSyncTask::Advance { progress, budget }, Some(sync)) => {
-                sync.advance(state_file, progress, budget)?;
-                StateSyncResult::Recorded
-            }
-            (StateSyncTask::Salvage(step), Some(sync)) => {
-                let head = self.log.lock().0.head().cloned();
-                StateSyncResult::Salvage(match (step, head) {
-                    (_, None) => SalvageNeed::Retry,
-                    (SalvageStep::Begin { depth }, Some(head)) => {
-                        sync.begin_salvage(&self.dir, head.tip, depth)?
-                    }
-                    (SalvageStep::Continue(offers), _) => sync.continue_salvage(&self.dir, offers)?,
-                    (SalvageStep::Adopt, Some(head)) => match sync.take_salvaged() {
-                        None => SalvageNeed::Retry,
-                        Some(salvage) => {
-                            *under_way = None;
-                            let state = self.finish_salvage(state_file, salvage, head)?;
-                            report(TaskResult::StateSynced(state.map(Box::new)));
-                            return Ok(());
-                        }
-                    },
-                })
-            }
-            (StateSyncTask::Finish { tip, commit_proof }, Some(_)) => {
-                let sync = under_way.take().expect("a sync is under way");
-                let remainder = sync.finish(state_file, tip.ledger_head.position)?;
-                let state = self.finish_state_sync(state_file, remainder, tip, commit_proof)?;
-                Journal::remove(self.dir.disk())?;
-                self.report_history(true, &mut report);
-                report(TaskResult::StateSynced(state.map(Box::new)));
-                return Ok(());
-            }
-        };
-        report(TaskResult::StateSync(result));
-        Ok(())
-    }
-
-    /// Ends a state sync. The entries before `tip` become a gap. The file is marked as a valid state last, once
-    /// everything that recovery would need to rebuild it has been synced.
-    fn finish_state_sync(
-        &self,
-        state_file: &mut StateFile,
-        Remainder { marks, first, effects, memory }: Remainder,
-        tip: Tip,
-        commit_proof: CommitProof,
-    ) -> Result<Option<RecoveredState>> {
-        // The server may lag by empty blocks. This log has dropped those, so its blocks follow only from its own head.
-        let own = self.log.lock().0.head().cloned().filter(|own| {
-            own.position() == tip.ledger_head.position && own.tip.ledger_head.time > tip.ledger_head.time
-        });
-        let (tip, commit_proof) =
-            own.and_then(|own| Some((own.tip, own.commit_proof?))).unwrap_or((tip, commit_proof));
-        sync_effects::save(self.dir.disk(), &(first..tip.ledger_head.position), &effects)?;
-        drop(effects);
-        let segments = self.log_segments_after(marks.oldest());
-        let redo = Redo { dir: &self.dir, segments: &segments, marks, tip: &tip };
-        let Some((mut ledger, marks)) = redo.run(state_file)? else { return Ok(None) };
-        ledger.state().take_memory(memory);
-        self.log.lock().0.rebase(tip, commit_proof.clone())?;
-        state_file.resume(&self.dir, marks)?;
-        Ok(Some(RecoveredState {
-            ledger,
-            commit_proof: Some(commit_proof),
-            blocks: self.log.lock().0.blocks(),
-        }))
-    }
-
-    /// Ends a state sync with the state that was salvaged, which is that of the log's `head`.
-    fn finish_salvage(
-        &self,
-        state_file: &mut StateFile,
-        salvage: Salvage,
-        head: Head,
-    ) -> Result<Option<RecoveredState>> {
-        self.log.lock().0.write(true)?;
-        Journal::remove(self.dir.disk())?;
-        if !salvage.write(state_file)? {
-            return Ok(None);
-        }
-        let marks = Watermarks::all_at(head.position());
-        let redo = Redo { dir: &self.dir, segments: &[], marks, tip: &head.tip };
-        let Some((ledger, marks)) = redo.run(state_file)? else { return Ok(None) };
-        state_file.resume(&self.dir, marks)?;
-        Ok(Some(RecoveredState {
-            ledger,
-            commit_proof: head.commit_proof,
-            blocks: self.log.lock().0.blocks(),
-        }))
-    }
-
-    /// The segments that hold this node's own effects after a position, oldest first.
-    fn log_segments_after(&self, position: Position) -> Vec<LogSegment> {
-        let catalog = self.dir.catalog();
-        let logs = catalog
-            .segments_from(position.0)
-            .filter(|segment| segment.name.kind == Kind::Log && !matches!(segment.stage, Stage::Pruned));
-        logs.map(|segment| LogSegment {
-            name: segment.name,
-            until: Position(segment.leaves.end),
-            index: segment.open_index().is_none().then(|| segment.index_name()),
-        })
-        .collect()
-    }
-
-    /// Where this node's own chain of effects ends.
-    fn log_end(&self) -> EffectsMark {
-        let head = self.log.lock().0.head().map(|head| head.tip.ledger_head);
-        EffectsMark {
-            position: head.map_or(Position(0), |head| head.position),
-            hash: head.map_or(Hash::ZERO, |head| head.effects_hash),
-        }
     }
 
     /// How far the log has been written, and how far synced.

@@ -5,6 +5,7 @@
 //!
 //! A damaged file is read again as its parity would mend it. It is still a problem, but what it holds can be proved.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,17 +13,17 @@ use std::sync::Arc;
 use epochal_ledger::HistoryPolicy;
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, CommitProof, Epoch, Hash, LedgerHead, Position};
 
-use crate::archive::{Mending, Remote};
+use crate::archive::{Digesting, Manifest, Mending, Remote};
 use crate::backup::LIST;
-use crate::completeness::merge;
+use crate::completeness::{self, merge};
 use crate::data_dir::SegmentFile;
 use crate::disk::frame;
 use crate::disk::parity::{self, Growing, Parity};
 use crate::error::Result;
 use crate::file_names::{INDEX, Kind, MANIFEST, SegmentName, SenderRanges};
 use crate::log::bridge_file;
+use crate::log::hashing::{self, Dispute, Hashed, Run, Runs};
 use crate::log::record::Head;
-use crate::log::scan::scan_segment;
 use crate::log::tail::Tail;
 use crate::state::effects::LogSegment;
 use crate::state::file as state_file;
@@ -37,8 +38,17 @@ pub enum Trusted {
     Checkpoint(Box<Checkpoint>),
     /// The digest of one of the checkpoints that are held.
     Digest(Hash),
-    /// The checkpoint that a node trusts, and its folder. A copy may end long before that checkpoint, and the folder has those between.
-    Node(Box<Checkpoint>, Arc<dyn Disk>),
+    /// The latest checkpoint that a node has pinned, and what else its home holds.
+    Node(Box<Checkpoint>, Home),
+}
+
+/// What a node knows beside its pinned checkpoint.
+#[derive(Clone, Default)]
+pub struct Home {
+    /// The later checkpoints that it has followed. A copy must not hold a rival to any.
+    pub heard: Vec<Checkpoint>,
+    /// Its folder, if it still has that. A copy may end long before the pinned checkpoint, and the folder has what lies between.
+    pub data: Option<Arc<dyn Disk>>,
 }
 
 impl From<&Checkpoint> for Trusted {
@@ -48,20 +58,15 @@ impl From<&Checkpoint> for Trusted {
 }
 
 impl Trusted {
-    /// The checkpoint, and the folder that may hold its ancestors.
-    fn find(
-        self,
-        open: Opener,
-        mend: Opener,
-        names: &[String],
-    ) -> Result<(Checkpoint, Option<Arc<dyn Disk>>)> {
+    /// The checkpoint, and what else is known.
+    fn find(self, open: Opener, mend: Opener, names: &[String]) -> Result<(Checkpoint, Home)> {
         let digest = match self {
-            Self::Checkpoint(checkpoint) => return Ok((*checkpoint, None)),
-            Self::Node(checkpoint, data) => return Ok((*checkpoint, Some(data))),
+            Self::Checkpoint(checkpoint) => return Ok((*checkpoint, Home::default())),
+            Self::Node(checkpoint, home) => return Ok((*checkpoint, home)),
             Self::Digest(digest) => digest,
         };
         let find = |open| checkpoints::newest_where(open, names, |checkpoint| checkpoint.digest() == digest);
-        Ok((find(open)?.map_or_else(|| find(mend)?.ok_or(StoreError::NoCheckpoint), Ok)?, None))
+        Ok((find(open)?.map_or_else(|| find(mend)?.ok_or(StoreError::NoCheckpoint), Ok)?, Home::default()))
     }
 }
 
@@ -90,11 +95,11 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
             .map_or_else(|| open(name), |(file, parity)| Ok(Arc::new(parity.mended(file))))
     };
     let names = data.list()?;
-    let (trusted, ancestors) = trusted.into().find(&open, &mend, &names)?;
+    let (trusted, home) = trusted.into().find(&open, &mend, &names)?;
     let mut audit = Audit::new(&open, &mend, &trusted);
-    audit.history(&names, ancestors.as_deref())?;
+    audit.history(&names, &home)?;
     match crate::backup::check_list(data) {
-        Err(error @ (StoreError::Incomplete(_) | StoreError::Damaged(_))) => {
+        Err(error @ (StoreError::Incomplete(_) | StoreError::Unlisted(_) | StoreError::Damaged(_))) => {
             audit.verdict.problems.push(error.to_string())
         }
         other => other?,
@@ -102,7 +107,7 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
     for name in &names {
         let Some((segment, _)) = SegmentName::parse_beside(name, MANIFEST) else { continue };
         audit.verdict.pruned += usize::from(names.binary_search(&segment.to_string()).is_err());
-        if !frame::is_whole(&*open(name)?)? {
+        if !frame::is_whole(&*open(name)?)? || Manifest::load(data, name)?.is_none() {
             audit.verdict.problems.push(format!("{name} is damaged"));
         }
     }
@@ -117,7 +122,7 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
         }
     }
     audit.verdict.problems.extend(damaged_aids(data, &names)?);
-    let held = merge(audit.runs.iter().map(|run| run.leaves.clone()));
+    let held = merge(audit.runs.iter().map(|(_, run)| run.leaves.clone()));
     for (segment, leaves) in names.iter().filter_map(|name| SegmentName::parse_beside(name, INDEX)) {
         let has = |name| names.binary_search(&name).is_ok();
         // A power loss can leave the index of a segment that others have replaced.
@@ -140,11 +145,6 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
 /// The damage in the files that help to find and to prove entries, which a node works out from its segments.
 fn damaged_aids(data: &dyn Disk, names: &[String]) -> Result<Vec<String>> {
     let mut problems = Vec::new();
-    for name in names.iter().filter(|name| SenderRanges::parse(name).is_some()) {
-        if !frame::is_whole(&*disk::existing(data, name)?)? {
-            problems.push(format!("{name} is damaged; a node makes it again once it is deleted"));
-        }
-    }
     // A segment gets its bridge before its parity.
     let bridged = names.iter().filter_map(|name| {
         let has_parity = |(segment, _): &(SegmentName, _)| {
@@ -175,7 +175,57 @@ pub fn verify_archive(archive: Arc<dyn Archive>, trusted: impl Into<Trusted>) ->
     verify_archive_under(archive, trusted, HistoryPolicy::default)
 }
 
-/// The same, but it may lack what the `policy` waives. That is called only if it lacks something.
+/// Checks a node's archive, and that it has all that the node's `data` or a backup of that records as sent there, but for what is
+/// waived. The node may be running.
+pub fn verify_archive_of(
+    data: Arc<dyn Disk>,
+    archive: Arc<dyn Archive>,
+    trusted: impl Into<Trusted>,
+) -> Result<Verdict, StoreError> {
+    let read = OnceCell::new();
+    let policy = || {
+        read.get_or_init(|| completeness::history_policy(data.clone())).as_ref().cloned().unwrap_or_default()
+    };
+    // The node goes on uploading, so it is asked first.
+    let (mut entries, checkpoint) = completeness::uploaded(&*data)?;
+    let mut verdict = verify_archive_under(archive.clone(), trusted, policy)?;
+    let pruned = completeness::pruned_and_missing(&*data, Some(&*archive))?;
+    for gap in pruned.iter().filter(|gap| !policy().waives(gap)) {
+        let (first, last) = (gap.start, gap.end.0 - 1);
+        verdict.problems.push(format!(
+            "the node has pruned positions {first} to {last}, and this archive lacks their files"
+        ));
+    }
+    // A hole is named already. Only the node knows where the archive should end.
+    let end = verdict
+        .proved
+        .iter()
+        .chain(&verdict.unproved)
+        .chain(&pruned)
+        .map(|it| it.end)
+        .max()
+        .unwrap_or(Position(1));
+    entries.iter_mut().for_each(|sent| sent.start = sent.start.max(end));
+    for lack in entries.iter().filter(|lack| !lack.is_empty() && !policy().waives(lack)) {
+        let (first, last) = (lack.start, lack.end.0 - 1);
+        verdict
+            .problems
+            .push(format!("the node has uploaded positions {first} to {last}, and this archive lacks them"));
+    }
+    if let Some(last) = checkpoint
+        && archive.size_of(&checkpoints::file_name(last)).map_err(StoreError::Archive)?.is_none()
+    {
+        verdict.problems.push(format!(
+            "the node has uploaded the checkpoints up to epoch {last}, and this archive lacks that one"
+        ));
+    }
+    if let (Some(Err(error)), Some(last)) = (read.get(), verdict.problems.last_mut()) {
+        *last += &format!("; that may be waived, but the node's state cannot be read: {error}");
+    }
+    Ok(verdict)
+}
+
+/// Like [`verify_archive`], but it may lack what the `policy` waives. That is called only if it lacks something.
 pub fn verify_archive_under(
     archive: Arc<dyn Archive>,
     trusted: impl Into<Trusted>,
@@ -188,10 +238,14 @@ pub fn verify_archive_under(
     let mend = |name: &str| -> Result<Arc<dyn DiskFile>> {
         Ok(Arc::new(Remote::unchecked(Arc::new(Mending(archive.clone())), name.to_owned(), sizes[name])))
     };
-    let names: Vec<_> = sizes.keys().cloned().collect();
-    let (trusted, ancestors) = trusted.into().find(&open, &mend, &names)?;
+    // Every reader finds a segment by its index, which is uploaded after it. So one that has none is not there yet, or is lost.
+    let indexed = sizes.keys().filter_map(|name| SegmentName::parse_beside(name, INDEX));
+    let indexed = BTreeSet::from_iter(indexed.map(|(segment, _)| segment));
+    let is_usable = |name: &&String| SegmentName::parse(name).is_none_or(|it| indexed.contains(&it));
+    let names: Vec<_> = sizes.keys().filter(is_usable).cloned().collect();
+    let (trusted, home) = trusted.into().find(&open, &mend, &names)?;
     let mut audit = Audit::new(&open, &mend, &trusted);
-    audit.history(&names, ancestors.as_deref())?;
+    audit.history(&names, &home)?;
     let earliest = *audit.ledger_heads.values().next().expect("the trusted one is among them");
     let Verdict { proved, unproved, problems, .. } = &mut audit.verdict;
     let mut held = Vec::from_iter(proved.iter().chain(unproved.iter()));
@@ -235,20 +289,20 @@ struct Audit<'a> {
     trusted: &'a Checkpoint,
     /// The ledger heads of all the verified checkpoints.
     ledger_heads: BTreeMap<Position, LedgerHead>,
-    /// The checkpoints from the trusted one on. Only their committees' signatures count.
-    later: BTreeMap<Epoch, Checkpoint>,
-    runs: Vec<Run>,
+    /// Those checkpoints. Only the signatures of the committees from the trusted one on prove anything.
+    chain: BTreeMap<Epoch, Checkpoint>,
+    /// By length, the roots that the log is known to have had.
+    true_roots: BTreeMap<u64, Hash>,
+    runs: Runs<Source>,
+    /// The intact summaries of senders.
+    summaries: Vec<SenderRanges>,
     logs: Vec<LogSegment>,
     head: Option<Head>,
     verdict: Verdict,
 }
 
-/// Consecutive entries of one segment, and the log root at each end.
-struct Run {
-    leaves: Range<u64>,
-    roots: (Hash, Hash),
-    proved_until: u64,
-}
+/// A segment, and whether it is read as its parity would mend it.
+type Source = (SegmentName, bool);
 
 impl<'a> Audit<'a> {
     fn new(open: Opener<'a>, mend: Opener<'a>, trusted: &'a Checkpoint) -> Self {
@@ -257,16 +311,18 @@ impl<'a> Audit<'a> {
             mend,
             trusted,
             ledger_heads: [(trusted.ledger_head.position, trusted.ledger_head)].into(),
-            later: [(trusted.epoch(), trusted.clone())].into(),
+            chain: [(trusted.epoch(), trusted.clone())].into(),
+            true_roots: BTreeMap::new(),
             runs: Vec::new(),
+            summaries: Vec::new(),
             logs: Vec::new(),
             head: None,
             verdict: Verdict { checkpoints: (trusted.epoch(), trusted.epoch()), ..Verdict::default() },
         }
     }
 
-    fn history(&mut self, names: &[String], ancestors: Option<&dyn Disk>) -> Result<()> {
-        self.checkpoints(names.iter().filter_map(|name| checkpoints::epoch_of(name)).collect(), ancestors)?;
+    fn history(&mut self, names: &[String], home: &Home) -> Result<()> {
+        self.checkpoints(names.iter().filter_map(|name| checkpoints::epoch_of(name)).collect(), home)?;
         let newest = checkpoints::newest_where(self.open, names, |_| true)?;
         if self.verdict.problems.is_empty()
             && newest.as_ref().is_some_and(|it| it.network != self.trusted.network)
@@ -289,6 +345,13 @@ impl<'a> Audit<'a> {
                 self.verdict.problems.push(format!("{of_it} is damaged"));
             }
         }
+        for (name, summary) in names.iter().filter_map(|name| Some((name, SenderRanges::parse(name)?))) {
+            if frame::is_whole(&*(self.open)(name)?)? {
+                self.summaries.push(summary);
+            } else {
+                self.verdict.problems.push(damaged_summary(name));
+            }
+        }
         let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentName::parse(name)).collect();
         for name in segments {
             match self.segment_or_mended(name, expected.get(&name)) {
@@ -296,7 +359,7 @@ impl<'a> Audit<'a> {
                 other => other?,
             }
         }
-        self.link_runs();
+        self.link_runs(home.data.as_ref())?;
         if let Some(newest) = newest.filter(|_| self.verdict.problems.is_empty()) {
             self.check_reach(newest.epoch());
         }
@@ -316,9 +379,11 @@ impl<'a> Audit<'a> {
         }
     }
 
-    fn checkpoints(&mut self, held: BTreeSet<Epoch>, ancestors: Option<&dyn Disk>) -> Result<()> {
+    fn checkpoints(&mut self, held: BTreeSet<Epoch>, home: &Home) -> Result<()> {
         let from_ancestors = |epoch| -> Result<Option<CertifiedCheckpoint>> {
-            let Some(data) = ancestors.filter(|_| Some(&epoch) > held.last()) else { return Ok(None) };
+            let Some(data) = home.data.as_ref().filter(|_| Some(&epoch) > held.last()) else {
+                return Ok(None);
+            };
             data.open(&checkpoints::file_name(epoch))?.map_or(Ok(None), |file| frame::load(&*file, 0))
         };
         let read = |epoch, problems: &mut Vec<String>| -> Result<Option<CertifiedCheckpoint>> {
@@ -331,10 +396,12 @@ impl<'a> Audit<'a> {
         };
         let problems = &mut self.verdict.problems;
         let foreign = |epoch| format!("the checkpoint of epoch {epoch} is not of the trusted chain");
-        let mut child = None::<Checkpoint>;
+        // The last that was linked, with its signatures if the copy holds it, and whether a recovery follows it.
+        let (mut child, mut signed) = (None::<Checkpoint>, None::<(CertifiedCheckpoint, bool)>);
         for epoch in (0..=self.trusted.epoch().0).rev().map(Epoch) {
-            let checkpoint = match read(epoch, problems)? {
-                Some(CertifiedCheckpoint { checkpoint, .. }) => checkpoint,
+            let own = read(epoch, problems)?;
+            let checkpoint = match &own {
+                Some(CertifiedCheckpoint { checkpoint, .. }) => checkpoint.clone(),
                 None if epoch == self.trusted.epoch() => self.trusted.clone(),
                 None => match from_ancestors(epoch)? {
                     Some(CertifiedCheckpoint { checkpoint, .. }) => checkpoint,
@@ -342,23 +409,34 @@ impl<'a> Audit<'a> {
                 },
             };
             let digest = checkpoint.digest();
-            if !child.map_or(digest == self.trusted.digest(), |child| child.descends_from(digest)) {
+            if !child.as_ref().map_or(digest == self.trusted.digest(), |child| child.descends_from(digest)) {
                 problems.push(foreign(epoch));
                 break;
             }
+            // No digest covers the signatures, and a client that is behind needs them.
+            if let Some((signed, precedes_recovery)) = signed.take()
+                && signed.verify_as_ancestor(&checkpoint, precedes_recovery).is_err()
+            {
+                problems
+                    .push(format!("the checkpoint of epoch {} is not signed by its committee", epoch.next()));
+            }
+            signed = own.map(|own| (own, child.is_some_and(|child| child.recovers_from(digest))));
+            self.chain.insert(epoch, checkpoint.clone());
             self.ledger_heads.insert(checkpoint.ledger_head.position, checkpoint.ledger_head);
             (child, self.verdict.checkpoints.0) = (Some(checkpoint), epoch);
         }
         let mut latest = self.trusted.clone();
         while let Some(certified) = read(latest.epoch().next(), problems)? {
-            let Ok(verified) = latest.next_committee().and_then(|committee| certified.verify(&committee))
-            else {
+            let verified = latest.next_committee().and_then(|committee| certified.verify(&committee)).ok();
+            let is_heard =
+                |it: &Checkpoint| home.heard.iter().all(|heard| heard.epoch() != it.epoch() || heard == it);
+            let Some(verified) = verified.filter(|it| is_heard(&it.checkpoint)) else {
                 problems.push(foreign(latest.epoch().next()));
                 break;
             };
             latest = verified.into_inner().checkpoint;
             self.ledger_heads.insert(latest.ledger_head.position, latest.ledger_head);
-            self.later.insert(latest.epoch(), latest.clone());
+            self.chain.insert(latest.epoch(), latest.clone());
             self.verdict.checkpoints.1 = latest.epoch();
         }
         // Each walk has read one file beyond its end. Those past a hole cannot be verified, but must be intact.
@@ -372,120 +450,171 @@ impl<'a> Audit<'a> {
 
     fn segment_or_mended(&mut self, name: SegmentName, expected: Option<&Range<u64>>) -> Result<()> {
         let (runs, logs, problems) = (self.runs.len(), self.logs.len(), self.verdict.problems.len());
-        if !self.segment(self.open, name, expected)? {
+        if !self.segment(false, name, expected)? {
             self.runs.truncate(runs);
             self.logs.truncate(logs);
             self.verdict.problems.truncate(problems);
-            let is_mended = self.segment(self.mend, name, expected)?;
+            let is_mended = self.segment(true, name, expected)?;
             self.verdict.problems.push(damaged(&name.to_string(), is_mended));
         }
         Ok(())
     }
 
     /// Reads a segment, and says whether it is intact.
-    fn segment(&mut self, open: Opener, name: SegmentName, expected: Option<&Range<u64>>) -> Result<bool> {
-        let mut runs = Vec::<Run>::new();
-        let found =
-            scan_segment(&SegmentFile { name, file: open(&name.to_string())? }, |_, entries, new_nodes| {
-                let (start, root) = (new_nodes.before().leaves(), new_nodes.before().root());
-                let fresh = Run { leaves: start..start, roots: (root, root), proved_until: start };
-                let mut run = runs.pop_if(|run| run.roots.1 == root).unwrap_or(fresh);
-                let end = new_nodes.after().leaves();
-                // A checkpoint may fall in the middle of a record that was fetched from a peer.
-                for (position, ledger_head) in
-                    self.ledger_heads.range(Position(start + 1)..).take_while(|(at, _)| at.0 <= end)
+    fn segment(&mut self, is_mended: bool, name: SegmentName, expected: Option<&Range<u64>>) -> Result<bool> {
+        let marks = self.ledger_heads.keys().map(|position| position.0).collect();
+        let open = if is_mended { self.mend } else { self.open };
+        let file = open(&name.to_string())?;
+        let object = name.digest.map(|_| Digesting::new(file.clone()).map(Arc::new)).transpose()?;
+        let hashed = Hashed::of(&SegmentFile { name, file: object.clone().map_or(file, |it| it) }, &marks)?;
+        let mut is_intact = expected.map_or(!hashed.scan.damaged, |leaves| hashed.whole(leaves).is_some());
+        if let Some((leaves, (_, rebuilt))) = expected.and_then(|it| Some((it, hashed.whole(it)?))) {
+            let index = name.beside(leaves, INDEX);
+            let file = (self.open)(&index)?;
+            if rebuilt.is_written_in(&*file)? {
+                // A node takes an object only if every byte is as it was uploaded.
+                is_intact = object.map(|object| object.finish(&*file)).transpose()? == name.digest;
+            } else if frame::is_whole(&*file)? {
+                self.verdict.problems.push(format!("{index} does not follow from its segment"));
+            }
+        }
+        if let Some((run, rebuilt)) = hashed.runs.first().zip(hashed.index.as_ref()) {
+            let is_over =
+                |it: &&SenderRanges| it.leaves.start < run.leaves.end && run.leaves.start < it.leaves.end;
+            for summary in self.summaries.iter().filter(is_over) {
+                let problem = damaged_summary(&summary.name());
+                if !self.verdict.problems.contains(&problem)
+                    && summary.hides_any(&*(self.open)(&summary.name())?, rebuilt)?
                 {
-                    let mut tree = new_nodes.before().clone();
-                    entries[..(position.0 - start) as usize]
-                        .iter()
-                        .for_each(|entry| tree.push(entry.hash(), |_, _| ()));
-                    if tree.root() == ledger_head.log_root {
-                        run.proved_until = position.0;
-                    } else {
-                        self.verdict.problems.push(format!(
-                            "{name} contradicts the checkpoint of epoch {}",
-                            ledger_head.epoch
-                        ));
-                    }
+                    self.verdict.problems.push(problem);
                 }
-                (run.leaves.end, run.roots.1) = (end, new_nodes.after().root());
-                runs.push(run);
-                Ok(())
-            })?;
-        let is_intact = !found.damaged
-            && expected.is_none_or(|leaves| matches!(&runs[..], [run] if run.leaves == *leaves));
-        if let Some(head) = found.head.filter(|_| name.kind == Kind::Log) {
-            if let Some(run) = runs.last_mut()
-                && run.roots.1 == head.tip.ledger_head.log_root
-                && self.is_certified(&head)
-            {
-                run.proved_until = run.leaves.end;
+            }
+        }
+        for (len, root) in hashed.runs.iter().flat_map(|run| &run.roots) {
+            if let Some(head) = self.ledger_heads.get(&Position(*len)).filter(|head| head.log_root != *root) {
+                self.verdict
+                    .problems
+                    .push(format!("{name} contradicts the checkpoint of epoch {}", head.epoch));
+            }
+        }
+        if let Some(head) = hashed.scan.head.filter(|_| name.kind == Kind::Log) {
+            if self.is_certified(&head) {
+                self.true_roots.insert(head.position().0, head.tip.ledger_head.log_root);
             }
             let index = expected.map(|leaves| name.beside(leaves, INDEX));
             self.logs.push(LogSegment { name, until: head.position(), index });
             self.head = Some(head);
         }
-        self.runs.extend(runs);
+        self.runs.extend(hashed.runs.into_iter().map(|run| ((name, is_mended), run)));
         Ok(is_intact)
+    }
+
+    fn hash(&self, (name, is_mended): Source, marks: &BTreeSet<u64>) -> Result<Hashed> {
+        let open = if is_mended { self.mend } else { self.open };
+        Hashed::of(&SegmentFile { name, file: open(&name.to_string())? }, marks)
     }
 
     fn is_certified(&self, head: &Head) -> bool {
         let ledger_head = &head.tip.ledger_head;
-        let Some(CommitProof::Commit(qc)) = &head.commit_proof else {
-            return self.ledger_heads.get(&ledger_head.position) == Some(ledger_head);
-        };
+        let roots = |head: &LedgerHead| (head.log_root, head.state_root);
+        if self.ledger_heads.get(&ledger_head.position).map(roots) == Some(roots(ledger_head)) {
+            return true;
+        }
+        let Some(CommitProof::Commit(qc)) = &head.commit_proof else { return false };
         qc.vote_data.commits.is_some_and(|commit| commit.ledger_head == *ledger_head)
+            && qc.vote_data.epoch > self.trusted.epoch()
             && self.is_signed(head) == Some(true)
     }
 
-    /// Whether the committee signed a head's certificate, if that can be told. One from before the trusted checkpoint proves nothing.
+    /// Whether its committee signed a head's certificate, if that can be told. One from before the trusted checkpoint proves nothing.
     fn is_signed(&self, head: &Head) -> Option<bool> {
         let Some(CommitProof::Commit(qc)) = &head.commit_proof else { return None };
-        let seated_by = self.later.get(&Epoch(qc.vote_data.epoch.0.checked_sub(1)?))?;
+        let seated_by = self.chain.get(&Epoch(qc.vote_data.epoch.0.checked_sub(1)?))?;
         Some((**qc).clone().verify(&seated_by.next_committee().ok()?).is_ok())
     }
 
-    /// A proved entry proves the log root before it, and so the run that ends in that root.
-    fn link_runs(&mut self) {
-        self.runs.sort_by_key(|run| run.leaves.start);
-        let mut roots = BTreeMap::new();
-        for run in self.runs.iter_mut().rev() {
-            match roots.get(&run.leaves.end) {
-                Some(root) if *root == run.roots.1 => run.proved_until = run.leaves.end,
-                Some(_) => self.verdict.problems.push(format!(
-                    "the entries up to position {} do not lead to those after it",
-                    run.leaves.end
-                )),
-                None => {}
-            }
-            if run.proved_until > run.leaves.start {
-                roots.insert(run.leaves.start, run.roots.0);
+    /// Holds the runs against each other. Then each true root proves the run that reaches it, and so the earlier roots of that run.
+    fn link_runs(&mut self, home: Option<&Arc<dyn Disk>>) -> Result<()> {
+        let mut runs = std::mem::take(&mut self.runs);
+        for Dispute { len, between: [(one, _), (other, _)] } in
+            hashing::disputes(&mut runs, |source, marks| self.hash(source, marks))?
+        {
+            self.verdict.problems.push(format!(
+                "the entries up to position {len} do not lead to those after it: {one} and {other} are of different logs"
+            ));
+        }
+        self.runs = runs;
+        self.true_roots.extend(self.ledger_heads.values().map(|head| (head.position.0, head.log_root)));
+        if let Some(home) = home {
+            self.ask_home(home)?;
+        }
+        let mut proved = vec![0..0; self.runs.len()];
+        self.runs.sort_by_key(|(_, run)| std::cmp::Reverse(run.leaves.end));
+        let mut has_grown = true;
+        while std::mem::take(&mut has_grown) {
+            for ((_, run), proved) in self.runs.iter().zip(&mut proved) {
+                let reached = run.roots.iter().rfind(|(len, root)| self.true_roots.get(len) == Some(root));
+                if let Some((&len, _)) = reached.filter(|(len, _)| **len > proved.end.max(run.leaves.start)) {
+                    self.true_roots.extend(run.roots.range(..len));
+                    (*proved, has_grown) = (run.leaves.start..len, true);
+                }
             }
         }
-        self.verdict.proved = merge(self.runs.iter().map(|run| run.leaves.start..run.proved_until));
-        // An archive may hold several copies of a segment, of which only the longest is proved.
+        self.verdict.proved = merge(proved.into_iter());
         let ends = self.verdict.proved.iter().map(|proved| proved.end.0 - 1);
         let starts = self.verdict.proved.iter().map(|proved| proved.start.0 - 1);
         let between = Vec::from_iter([0].into_iter().chain(ends).zip(starts.chain([u64::MAX])));
-        self.verdict.unproved = merge(self.runs.iter().flat_map(|run| {
-            between.iter().map(|&(start, end)| start.max(run.proved_until)..end.min(run.leaves.end))
+        self.verdict.unproved = merge(self.runs.iter().flat_map(|(_, Run { leaves, .. })| {
+            between.iter().map(|&(start, end)| start.max(leaves.start)..end.min(leaves.end))
         }));
+        Ok(())
+    }
+
+    /// A copy that ends before the trusted checkpoint ends under retired keys. The home's log may lead from there to a checkpoint.
+    fn ask_home(&mut self, home: &Arc<dyn Disk>) -> Result<()> {
+        let Some(((name, _), last)) = self.runs.iter().max_by_key(|(_, run)| run.leaves.end) else {
+            return Ok(());
+        };
+        let len = last.leaves.end;
+        let Some((_, close)) = self.ledger_heads.range(Position(len)..).next().filter(|(at, _)| at.0 > len)
+        else {
+            return Ok(());
+        };
+        if let Some(root) = completeness::root_leading_to(home, len, close)? {
+            if root != last.roots[&len] {
+                self.verdict.problems.push(format!("{name} contradicts the home's certified log"));
+            }
+            self.true_roots.insert(len, root);
+        }
+        Ok(())
     }
 
     /// Hashes every page as recovery would leave it.
     fn state(&mut self, data: &dyn Disk, redo_from: Position, head: &Head) -> Result<()> {
         let (pages, span) = (Pages::open(self.open)?, redo_from..head.position());
-        if redone_root(data, &pages, &self.logs, span, MAX_EFFECTS_BYTES)?
-            != Some(head.tip.ledger_head.state_root)
-        {
+        let own = &head.tip.ledger_head;
+        let is_past_close = |close: &LedgerHead| {
+            close.position == own.position || (close.epoch > own.epoch && close.position < own.position)
+        };
+        if !head.is_consistent() {
+            self.verdict.problems.push(StoreError::Uncertified.to_string());
+        } else if redone_root(data, &pages, &self.logs, span, MAX_EFFECTS_BYTES)? != Some(own.state_root) {
             self.verdict.problems.push("the state's pages do not give the logged state root".into());
         } else if self.is_certified(head) {
             self.verdict.state = Some(head.position());
         } else if self.is_signed(head) == Some(false) {
             self.verdict.problems.push("the last commit's certificate is not signed by its committee".into());
+        } else if let Some(close) = self.ledger_heads.values().find(|close| is_past_close(close)) {
+            self.verdict
+                .problems
+                .push(format!("the state contradicts the checkpoint of epoch {}", close.epoch));
         }
         Ok(())
     }
+}
+
+fn damaged_summary(name: &str) -> String {
+    format!("{name} is damaged; a node makes it again once it is deleted")
 }
 
 fn damaged(name: &str, is_mended: bool) -> String {

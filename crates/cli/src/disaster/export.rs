@@ -44,6 +44,9 @@ pub struct ExportArgs {
     /// A new folder for the export. It holds no secrets
     #[arg(long, value_name = "FOLDER")]
     out: ExportFolder,
+    /// Export a state that is two or more closes behind this node's trust, although nothing vouches for it
+    #[arg(long)]
+    accept_unvouched: bool,
 }
 
 /// How many rows each table has.
@@ -61,6 +64,13 @@ impl ExportArgs {
         ensure!(!is_taken, "{} already holds an export; name another folder", folder.path().display());
         self.survivor.work(|survivor| {
             let mut export = Export::work_out(survivor, &reports)?;
+            ensure!(
+                export.closes_behind < 2 || self.accept_unvouched,
+                "this node's data is {} closes behind its trust, so nothing shows that its balances are true; use another \
+                 survivor's home or a later backup; if there is none and you trust the place where this one was kept, give \
+                 --accept-unvouched",
+                export.closes_behind
+            );
             let opening = export.opening(&self.founders, self.custodian)?;
             owner::on_file(folder.path(), || fs::create_dir_all(folder.path()))
                 .with_context(|| format!("cannot write {}", folder.path().display()))?;
@@ -164,7 +174,13 @@ fn show(export: &Export, opening: &Opening, counts: &Counts, output: Output) -> 
         |currency, amount| format!("{} {currency}", major(export.ledger.currencies(), currency, amount));
     let mut lines = vec![
         format!("position    {position}, in epoch {}, as of {}", head.epoch, date(head.time)),
-        format!("state root  {}, which is certified", head.state_root),
+        match export.closes_behind {
+            0 => format!("state root  {}, which is certified", head.state_root),
+            _ => format!(
+                "state root  {}, which only RETIRED KEYS certify; prefer an export of a later epoch",
+                head.state_root
+            ),
+        },
     ];
     if own_position < position {
         lines.push(format!("            the entries after {own_position} come from the reports"));

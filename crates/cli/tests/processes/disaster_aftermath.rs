@@ -222,8 +222,11 @@ fn a_log_cannot_go_on_from_a_state_that_is_two_closes_behind_its_checkpoint() {
 
     assert_eq!(cluster.json("disaster report --home node-0 --erase-voting-keys --out report")["epoch"], 3);
     cluster.fails("disaster plan report --home node-0 --out plan", 1, "disaster export");
-    let printed = cluster.succeeds("disaster export report --home node-0 --founders 0 --out export");
+    let export = "disaster export report --home node-0 --founders 0 --out export";
+    cluster.fails(export, 1, "nothing shows that its balances are true");
+    let printed = cluster.succeeds(&format!("{export} --accept-unvouched"));
     assert!(printed.contains("a report says that the log reached"), "{printed}");
+    assert!(printed.contains("only RETIRED KEYS certify"), "{printed}");
     let accounts = fs::read_to_string(cluster.path().join("export/accounts.csv")).unwrap();
     assert!(accounts.contains("\n1,0,EUR,10000.07,"), "{accounts}");
 }

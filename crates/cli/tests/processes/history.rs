@@ -182,7 +182,9 @@ fn a_validator_comes_back_from_a_backup_that_was_taken_under_load() {
     cluster.fails("restore --home node-1 --from backup", 1, "move it aside");
     fs::remove_dir_all(cluster.path().join("node-1/data")).unwrap();
     assert_eq!(cluster.json("restore --home node-1 --from backup")["position"], position);
-    assert_eq!(cluster.json("verify --home node-1")["proved"], json!([[1, position]]));
+    // The keys that certified it have retired since, so the home's own trust proves none of it.
+    let verify = format!("verify --home node-1 --digest {}", cluster.genesis);
+    assert_eq!(cluster.json(&verify)["proved"], json!([[1, position]]));
 
     cluster.start(1);
     cluster.await_role(1, Role::Voting);

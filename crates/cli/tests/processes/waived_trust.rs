@@ -87,10 +87,14 @@ fn a_rotten_trust_file_is_renewed_from_the_homes_own_data_after_a_waiver() {
 fn verify_fails_if_a_waived_checkpoint_parts_the_trusted_one_from_the_rest() {
     let mut cluster = after_a_waiver();
     cluster.terminate(0);
-    let (status, said, _) = run(cluster.path(), "verify --home node-0");
+    let founding = cluster.home(0).trusted().unwrap().checkpoint.digest();
+    let (status, said, _) = run(cluster.path(), &format!("verify --home node-0 --digest {founding}"));
     assert!(status == 1 && said.contains("does not vouch for this copy"), "it passed unproved: {said}");
-    let verdict = cluster.json(&format!("verify --home node-0 --digest {}", cluster.genesis));
-    assert_eq!(verdict["proved"], serde_json::json!([[1, verdict["state"]]]));
+    // The home itself goes by the checkpoint that it has pinned since.
+    for digest in [format!("--digest {}", cluster.genesis), String::new()] {
+        let verdict = cluster.json(&format!("verify --home node-0 {digest}"));
+        assert_eq!(verdict["proved"], serde_json::json!([[1, verdict["state"]]]));
+    }
 }
 
 #[test]

@@ -17,6 +17,9 @@ pub enum IndexError {
     /// The runs were made from another log, as one that a disaster recovery gave up.
     #[error("the index and the log differ at position {0} or before")]
     OtherLog(Position),
+    /// The node has set aside entries that runs may have been made from.
+    #[error("some of the node's entries were of another log")]
+    ForeignEntries,
     /// The runs pass their checksums, and do not say what the log and the ledger do.
     #[error("the index disagrees with the ledger")]
     Disagrees,

@@ -142,14 +142,15 @@ impl Index {
         Ok(())
     }
 
-    /// Indexes the start of a range of lost entries from the index of an earlier release, and says whether that had them.
+    /// Indexes some of a range of lost entries from the index of an earlier release, and says whether that had any.
     pub(super) fn fill_from_old_store(
         &self,
         store: &Store,
         old: &OldStore,
         lost: Range<u64>,
     ) -> Result<bool> {
-        let range = lost.start..lost.end.min(lost.start + IMPORTED_ENTRIES);
+        let Some(seen) = old.first_seen(lost) else { return Ok(false) };
+        let range = seen.start..seen.end.min(seen.start + IMPORTED_ENTRIES);
         let Some((mut movements, postings)) = old.rows(range.clone())? else { return Ok(false) };
         self.finish(Draft(movements.write(extent_in_log(store, range)?)?, postings))?;
         Ok(true)

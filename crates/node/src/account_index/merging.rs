@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::thread::{Builder, Scope};
 use std::time::Instant;
 
+use epochal_storage::{Store, StoreError};
+
 use super::archiving::RunArchive;
 use super::building::run_of_blocks;
 use super::error::{IndexError, Result};
@@ -77,7 +79,13 @@ impl Index {
     }
 
     /// Moves the oldest of the largest runs to the archive, whenever the runs on the disk take more than `most` bytes.
-    pub(super) fn archive_runs(&self, most: u64, archive: &RunArchive, folder: &RunFolder) -> Result<()> {
+    pub(super) fn archive_runs(
+        &self,
+        most: u64,
+        archive: &RunArchive,
+        folder: &RunFolder,
+        store: &Store,
+    ) -> Result<()> {
         yield_to_ordering();
         let (is_closing, mut retry_at) = (&|| self.is_closing(), Instant::now());
         while !is_closing() {
@@ -90,7 +98,11 @@ impl Index {
                 self.rest(limits::UPKEEP)?;
                 continue;
             };
-            match archive.upload(&run.source.name, &**file, is_closing) {
+            let may_write = store.check_own_archive().map_err(|error| match error {
+                StoreError::Archive(error) => IndexError::Archive(error),
+                error => IndexError::Store(error),
+            });
+            match may_write.and_then(|()| archive.upload(&run.source.name, &**file, is_closing)) {
                 Err(error @ IndexError::Archive(_)) => {
                     tracing::warn!(%error, "the index of statements stays on the disk until the archive works again");
                     retry_at = Instant::now() + limits::ARCHIVE_RETRY;

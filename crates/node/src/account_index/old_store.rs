@@ -3,6 +3,7 @@
 //! All that the log still has is indexed again from the log. But an index that saw entries before they were lost and waived is
 //! the only record of them, and feeds cannot be proved across them without it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -25,8 +26,8 @@ const GAP: &[u8] = b"gap ";
 pub struct OldStore {
     database: Database,
     reach: u64,
-    /// Each account that such a gap named has a false row at its last position.
-    passed: Vec<u64>,
+    /// The positions that it may have passed over, ascending.
+    unseen: Vec<Range<u64>>,
 }
 
 fn failed(error: impl ToString) -> IndexError {
@@ -50,13 +51,49 @@ impl OldStore {
         let Some(tip) = head.get(TIP).map_err(failed)? else { return Ok(None) };
         let Tip { ledger_head, .. } = codec::decode(&tip).map_err(failed)?;
         let passed = head.prefix(GAP).map(|gap| Ok(number(&gap.key().map_err(failed)?[GAP.len()..])));
-        let old = Self { reach: ledger_head.position.0, passed: passed.collect::<Result<_>>()?, database };
-        Ok((store.log_root(ledger_head.position)? == Some(ledger_head.log_root)).then_some(old))
+        let passed = passed.collect::<Result<_>>()?;
+        if store.log_root(ledger_head.position)? != Some(ledger_head.log_root) {
+            return Ok(None);
+        }
+        Self::new(database, ledger_head.position.0, passed).map(Some)
     }
 
-    /// What it has of a range, with the feeds' postings ascending, unless it never saw those entries. It reads the whole index.
+    /// The index noted only where each gap that it `passed` ends. So a gap is taken to begin just after the last row before that.
+    fn new(database: Database, reach: u64, passed: BTreeSet<u64>) -> Result<Self> {
+        let mut old = Self { database, reach, unseen: Vec::new() };
+        let mut starts = BTreeMap::from_iter(passed.iter().map(|&end| (end, 1)));
+        if let Some(&last) = passed.last() {
+            // Each account that a gap named has a false row at the gap's last position.
+            old.scan("by_account", 8, &(0..last), |_, position, _| {
+                let (_, start) = starts.range_mut(position + 1..).next()?;
+                *start = (position + 1).max(*start);
+                Some(())
+            })?;
+        }
+        let mut after = 0;
+        for (end, start) in starts {
+            old.unseen.push(start.max(after)..end + 1);
+            after = end + 1;
+        }
+        Ok(old)
+    }
+
+    /// The first part of a range of which it saw every entry.
+    pub fn first_seen(&self, range: Range<u64>) -> Option<Range<u64>> {
+        let mut seen = range.start..range.end.min(self.reach + 1);
+        for unseen in &self.unseen {
+            if unseen.contains(&seen.start) {
+                seen.start = unseen.end;
+            } else if seen.start < unseen.start {
+                seen.end = seen.end.min(unseen.start);
+            }
+        }
+        Some(seen).filter(|seen| !seen.is_empty())
+    }
+
+    /// What it has of a range, with the feeds' postings ascending, unless it missed any of those entries. It reads the whole index.
     pub fn rows(&self, range: Range<u64>) -> Result<Option<(Movements, Vec<Posting>)>> {
-        if range.end - 1 > self.reach {
+        if self.first_seen(range.clone()).as_ref() != Some(&range) {
             return Ok(None);
         }
         let (mut movements, mut postings) = (Movements::default(), Vec::new());
@@ -64,13 +101,9 @@ impl OldStore {
             // Rows that the first release wrote begin with the position again. None says how many lines its entry has.
             let (before, after): (u64, u64) = codec::decode(row.last_chunk::<16>()?).ok()?;
             let sum = Sum { lines: 1, net: after.wrapping_sub(before) };
-            let is_true = (before, after) != (0, 0) || !self.passed.contains(&position);
-            movements.posted.extend(is_true.then_some(Posted { account: number(account), position, sum }));
+            movements.posted.push(Posted { account: number(account), position, sum });
             Some(())
         })?;
-        if movements.posted.is_empty() && self.passed.iter().any(|&end| end >= range.start) {
-            return Ok(None);
-        }
         self.scan("by_reference", 24, &range, |key, position, _| {
             movements
                 .mentions
@@ -173,7 +206,7 @@ mod tests {
         put("items", &[&[1, 0, 0, 0, 0, 2], account], codec::encode(&(0_u64, Item::account(AccountId(7)))));
         put("by_account", &[account, &20_u64.to_be_bytes()], vec![0; 16]);
         put("by_account", &[&[0xff; 136]], Vec::new());
-        OldStore { database, reach: 30, passed: vec![20] }
+        OldStore::new(database, 30, [20].into()).unwrap()
     }
 
     #[test]
@@ -193,5 +226,14 @@ mod tests {
             [15..21, 21..31, 25..32].map(|range| old.rows(range).unwrap().is_some()),
             [false, true, false]
         );
+    }
+
+    #[test]
+    fn a_range_that_it_saw_in_part_is_imported_only_up_to_its_last_row_before_the_gap() {
+        let folder = tempfile::tempdir().unwrap();
+        let old = old_store(folder.path());
+        assert!(old.rows(5..21).unwrap().is_none(), "the lines of positions 10 to 20 would be left out");
+        let seen = [5..25, 10..25, 10..21].map(|lost| old.first_seen(lost));
+        assert_eq!(seen, [Some(5..10), Some(21..25), None]);
     }
 }

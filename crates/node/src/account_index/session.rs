@@ -61,16 +61,17 @@ impl Index {
     /// A first damage is mended at once. Any other failure, and damage that keeps coming, stops the index for a growing while.
     fn run(&self, network: NetworkId, store: &Store) {
         let (folder, mut pause, mut failures) = (self.folder.display(), limits::STATEMENT_FIRST_PAUSE, 0);
+        let mut purged = 0;
         loop {
             let began = Instant::now();
-            self.close(self.open_and_work(network, store).err().unwrap_or(IndexError::Closing));
+            self.close(self.open_and_work(network, store, &mut purged).err().unwrap_or(IndexError::Closing));
             let mut state = self.state.lock();
             let Some(error) = state.failure.take().filter(|_| !state.is_stopping) else { return };
             (state.trouble, state.shelves) = (Some(error.to_string()), Series::ALL.map(Shelf::new));
             if began.elapsed() > limits::STATEMENT_LONGEST_PAUSE {
                 (pause, failures) = (limits::STATEMENT_FIRST_PAUSE, 0);
             }
-            failures += 1;
+            failures += u32::from(!matches!(error, IndexError::ForeignEntries));
             let may_pass = matches!(
                 error,
                 IndexError::Unreadable(..)
@@ -109,10 +110,15 @@ impl Index {
         }
     }
 
-    fn open_and_work(&self, network: NetworkId, store: &Store) -> Result<()> {
+    /// `purged` counts the store's [foreign](Store::foreign) segments whose rows have been taken away.
+    fn open_and_work(&self, network: NetworkId, store: &Store, purged: &mut usize) -> Result<()> {
         let folder = &RunFolder::open(&self.folder, store.own_archive().map(RunArchive::new))?;
-        let [log, accounts] =
+        let [mut log, accounts] =
             [open_runs(folder, Series::Log, store)?, open_runs(folder, Series::Accounts, store)?];
+        let foreign = store.foreign();
+        let is_tainted = |run: &mut Arc<Run>| foreign[*purged..].iter().any(|it| overlap(it, &run.range()));
+        log.extract_if(.., is_tainted).try_for_each(|run| folder.discard(&run.source.name, store))?;
+        *purged = foreign.len();
         let mut state = self.state.lock();
         state.shelf(Series::Log).unconfirmed = log;
         accounts.into_iter().for_each(|run| _ = state.shelf(Series::Accounts).add(run));
@@ -127,15 +133,17 @@ impl Index {
                 .try_for_each(|_| self.spawn(scope, "index-build", || self.build_runs()))
                 .and_then(|()| self.spawn(scope, "index-file", || self.tend_shelves(scope, folder)))
                 .and_then(|()| match (self.disk_bytes, &folder.archive) {
-                    (Some(most), Some(archive)) => {
-                        self.spawn(scope, "index-archive", move || self.archive_runs(most, archive, folder))
-                    }
+                    (Some(most), Some(archive)) => self.spawn(scope, "index-archive", move || {
+                        self.archive_runs(most, archive, folder, store)
+                    }),
                     _ => Ok(()),
                 })
                 .and_then(|()| self.spawn(scope, "index-scrub", || self.scrub()))
                 .and_then(|()| self.spawn(scope, "index-lists", || self.list_accounts(store)))
                 .and_then(|()| {
-                    self.spawn(scope, "index-fill", move || self.fill_holes(scope, store, folder, network))
+                    self.spawn(scope, "index-fill", move || {
+                        self.fill_holes(scope, store, folder, network, foreign.len())
+                    })
                 });
             spawned.map_err(|error| self.close(error))
         })
@@ -191,6 +199,7 @@ impl Index {
         store: &Store,
         folder: &RunFolder,
         network: NetworkId,
+        purged: usize,
     ) -> Result<()> {
         yield_to_ordering();
         let (mut written, mut passed, mut has_leftovers) = ((Instant::now(), 0), Vec::new(), true);
@@ -200,6 +209,9 @@ impl Index {
             if written.0.elapsed() >= limits::INDEX_TICK {
                 let (_, earlier) = std::mem::replace(&mut written, (Instant::now(), store.written().0));
                 self.with_intake(|intake| intake.pass(earlier));
+            }
+            if store.foreign().len() > purged {
+                return Err(IndexError::ForeignEntries);
             }
             self.confirm(store, folder)?;
             let (end, mut state) = (*self.settled.borrow() + 1, self.state.lock());

@@ -1,6 +1,5 @@
 //! What an operator does with a home's data: archive, verify, back up and restore.
 
-use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
@@ -13,9 +12,9 @@ use epochal_archive::{Bucket, MARKER, Purpose};
 use epochal_protocol::LedgerHead;
 use epochal_replica::Trust;
 use epochal_storage::{
-    Archive, DiskFile, FsDisk, Options, PublicArchive, Recovered, Store, StoreError, Trusted, Verdict,
-    copy_data, copy_whole_data, history_policy, missing_history, pruned_and_missing, restore_data,
-    verify_archive_under, verify_backup, verify_data,
+    Archive, DiskFile, FsDisk, Options, PublicArchive, Recovered, Store, StoreError, Trusted, TrustedHome,
+    Verdict, copy_data, copy_whole_data, missing_history, restore_data, verify_archive_of, verify_backup,
+    verify_data,
 };
 use rand::{Rng, RngExt};
 
@@ -208,14 +207,15 @@ impl Home {
         })
     }
 
-    /// The checkpoint that the node trusts, with those before it if it still has its data.
+    /// The latest checkpoint that the node has pinned, with those that it has followed since, and with its data if it still has that.
+    /// The keys of earlier committees have retired, so their signatures prove nothing.
     pub fn trusted_for_verifying(&self) -> Result<Trusted> {
-        let checkpoint = Box::new(self.trusted()?.checkpoint);
-        if self.data().is_dir() {
-            Ok(Trusted::Node(checkpoint, Arc::new(existing(&self.data())?)))
-        } else {
-            Ok(Trusted::Checkpoint(checkpoint))
-        }
+        let trust = self.saved_trust()?;
+        let followed = trust.light_client().heard().iter().filter(|_| trust.conflict().is_none());
+        let heard = followed.map(|certified| certified.checkpoint.clone()).collect();
+        let data = self.data().is_dir().then(|| existing(&self.data())).transpose()?;
+        let home = TrustedHome { heard, data: data.map(|data| Arc::new(data) as _) };
+        Ok(Trusted::Node(Box::new(trust.light_client().pinned().clone()), home))
     }
 
     /// Checks the stored log and state against what is trusted, and that no history is missing. The node must be stopped.
@@ -231,24 +231,10 @@ impl Home {
         with_missing_history(verify_backup(&backup, trusted)?, backup, archives)
     }
 
-    /// Checks an archive, and that it has all that a node's `data/` or a backup has pruned, but for what is waived. The node may
+    /// Checks an archive, and that it has all that a node's `data/` or a backup has sent there, but for what is waived. The node may
     /// be running.
     pub fn verify_archive(data: &Path, archive: Arc<dyn Archive>, trusted: Trusted) -> Result<Verdict> {
-        let data = Arc::new(existing(data)?);
-        let read = OnceCell::new();
-        let policy =
-            || read.get_or_init(|| history_policy(data.clone())).as_ref().cloned().unwrap_or_default();
-        let mut verdict = verify_archive_under(archive.clone(), trusted, policy)?;
-        for gap in pruned_and_missing(&*data, Some(&*archive))?.iter().filter(|gap| !policy().waives(gap)) {
-            let (first, last) = (gap.start, gap.end.0 - 1);
-            verdict.problems.push(format!(
-                "the node has pruned positions {first} to {last}, and this archive lacks their files"
-            ));
-        }
-        if let (Some(Err(error)), Some(last)) = (read.get(), verdict.problems.last_mut()) {
-            *last += &format!("; that may be waived, but the node's state cannot be read: {error}");
-        }
-        Ok(verdict)
+        Ok(verify_archive_of(Arc::new(existing(data)?), archive, trusted)?)
     }
 
     /// Copies `data/` to an empty directory, and returns the ledger head that the copy holds. The node may be

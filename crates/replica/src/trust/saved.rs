@@ -226,7 +226,14 @@ impl Trust {
         };
         kept.into_iter().chain(recorded).any(|held| is_off_chain(&held.checkpoint, known))
             || self.light_client.heard().iter().any(|heard| is_rival_to_signed(&heard.checkpoint))
-            || head.is_some_and(|head| is_past_close(&head, known))
+            || head.is_some_and(|head| is_past_close(&head, known) || self.outruns(&head))
+    }
+
+    /// Whether a ledger of an earlier epoch than a checkpoint that is beyond doubt has gone as far as that. Only retired keys can have
+    /// taken it there.
+    fn outruns(&self, head: &LedgerHead) -> bool {
+        let closes = [&self.given.checkpoint, self.light_client.pinned()].map(|it| it.ledger_head);
+        closes.iter().any(|close| head.epoch < close.epoch && head.position >= close.position)
     }
 
     /// Encodes it for the disk. The shell adds a checksum.
@@ -256,4 +263,35 @@ pub fn is_off_chain<'a>(checkpoint: &Checkpoint, known: impl Fn(Epoch) -> Option
 pub fn is_past_close<'a>(head: &LedgerHead, known: impl Fn(Epoch) -> Option<&'a Checkpoint>) -> bool {
     known(head.epoch)
         .is_some_and(|close| head.position >= close.ledger_head.position && *head != close.ledger_head)
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::{Certifiable, Position, QuorumSignature};
+    use epochal_storage::RecoveredState;
+
+    use super::*;
+    use crate::testing::genesis;
+
+    #[test]
+    fn a_ledger_of_a_long_retired_epoch_is_ruled_out_once_it_is_as_long_as_a_trusted_checkpoint() {
+        let (first, ledger) = genesis(&[1; 4]).in_memory().unwrap();
+        let state = Some(RecoveredState { ledger, commit_proof: None, blocks: Vec::new() });
+        let (gaps, evidence) = Default::default();
+        let recovered = Recovered {
+            signing: None,
+            state,
+            last_commit: None,
+            checkpoints: None,
+            gaps,
+            evidence,
+            has_turn: false,
+        };
+        let is_ruled_out_by = |position| {
+            let ledger_head = LedgerHead { epoch: Epoch(3), position, ..first.ledger_head };
+            let later = Checkpoint { ledger_head, ..first.clone() }.certified_by(QuorumSignature::NONE);
+            Trust::new(later).unwrap().rules_out(&recovered)
+        };
+        assert_eq!([Position(1), Position(0)].map(is_ruled_out_by), [false, true]);
+    }
 }

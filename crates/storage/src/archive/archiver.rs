@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochal_protocol::{CertifiedCheckpoint, Epoch, Position};
+use epochal_protocol::{CertifiedCheckpoint, Epoch, Position, ProvedEntries};
+use parking_lot::Mutex;
 
 use super::cache::Renewal;
 use super::manifest::{CHUNK_BYTES, Check, Digest, Manifest, READ_ATTEMPTS};
 use super::orphans::Orphans;
 use super::renewal::recover_manifest;
-use super::{Mending, Remote, check_network, is_protected, renew, upload_parity};
+use super::{Mending, Remote, check_before_write, check_network, is_protected, renew, upload_parity};
 use crate::data_dir::DataDir;
 use crate::disk::{frame, parity};
 use crate::error::Result;
@@ -116,6 +117,7 @@ impl Archiver {
                     Err(StoreError::Damaged(_)) => continue,
                     file => file?,
                 };
+                check_before_write(dir, archive)?;
                 Digest::of(name, &*file)?.upload(&**archive, &*file)?;
                 self.checkpoints.insert(epoch);
             }
@@ -133,10 +135,20 @@ impl Archiver {
     }
 
     /// Looks for one lost segment, which a restore or a mended configuration may have brought back. False if none
-    /// is due.
-    pub fn search(&mut self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<bool> {
+    /// is due. It may add true entries of a gap to `pages`, and looks for no more while those wait there.
+    pub fn search(
+        &mut self,
+        dir: &DataDir,
+        archive: &Arc<dyn Archive>,
+        pages: &Mutex<Vec<ProvedEntries>>,
+    ) -> Result<bool> {
         let due = dir.catalog().lost().next_to_search();
-        let Some(segment) = due else { return self.orphans.try_next(dir, archive) };
+        let Some(segment) = due else {
+            let (mut found, has_room) = (Vec::new(), pages.lock().is_empty());
+            let has_tried = has_room && self.orphans.try_next(dir, archive, &mut found)?;
+            pages.lock().extend(found);
+            return Ok(has_tried);
+        };
         if Manifest::load(dir.disk(), &segment.lost_name())?.is_none()
             && let Some(manifest) = recover_manifest(archive, &segment)?
         {
@@ -232,6 +244,7 @@ impl Archiver {
             return Ok(false);
         }
         let name = name(theirs.digest());
+        check_before_write(dir, archive)?;
         Digest::of(name.clone(), &object)?.upload(&**archive, &object)?;
         tracing::warn!(
             "a disaster recovery gave up the archive's checkpoint of epoch {epoch}; it is now {name}"
@@ -372,6 +385,7 @@ fn upload_segment(dir: &DataDir, archive: &Arc<dyn Archive>, segment: &Segment, 
     let (file, index) =
         (dir.open_strictly(&segment.name.to_string())?, dir.open_strictly(&segment.index_name())?);
     let manifest = Manifest::of(segment, &*file, &*index)?;
+    check_before_write(dir, archive)?;
     for (digest, file) in manifest.0.iter().zip([file, index]) {
         digest.upload(&**archive, &*file)?;
         upload_parity(archive, &digest.name, &*file, (dir.disk(), scratch))?;

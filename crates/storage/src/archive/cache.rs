@@ -47,6 +47,11 @@ impl ArchiveCache {
         self.renewals.lock().insert((why, leaf));
     }
 
+    /// Whether reads have met rot in the segment that begins at this leaf. The caller must then renew it.
+    pub fn take_rot(&self, leaf: u64) -> bool {
+        self.renewals.lock().remove(&(Renewal::Rot, leaf))
+    }
+
     /// Removes the first leaf of the segment that needs renewing most.
     pub fn pop_renewal(&self) -> Option<u64> {
         self.renewals.lock().pop_last().map(|(_, leaf)| leaf)
@@ -80,6 +85,11 @@ impl ArchiveCache {
         let node = nodes.remove(at)?;
         nodes.push_front(node);
         Some(node.1)
+    }
+
+    /// Drops the nodes, since some were of another log.
+    pub fn forget_nodes(&self) {
+        self.nodes.lock().clear();
     }
 
     /// Caches a node, evicting the least recently used if need be.

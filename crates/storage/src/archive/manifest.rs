@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 
 use super::mending::Mending;
 use crate::data_dir::DataDir;
@@ -26,7 +27,7 @@ pub const READ_ATTEMPTS: usize = 2;
 pub struct Manifest(pub [Digest; 2]);
 
 /// The name and size of one object, and the hash of each of its chunks.
-#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Digest {
     /// The name of the object.
     pub name: String,
@@ -50,19 +51,18 @@ impl Manifest {
     /// with the bytes that it was meant to have.
     pub fn of(segment: &Segment, file: &dyn DiskFile, index: &dyn DiskFile) -> Result<Self> {
         let mut both = [Digest::of(String::new(), file)?, Digest::of(String::new(), index)?];
-        let hash = blake3::hash(&epochal_protocol::codec::encode(&both));
-        let digest = Some(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")));
-        let name = SegmentName { digest, ..segment.name };
+        let name = SegmentName { digest: Some(Digest::of_both(&both)), ..segment.name };
         (both[0].name, both[1].name) = (name.to_string(), name.beside(&segment.leaves, INDEX));
         Ok(Self(both))
     }
 
-    /// Reads a manifest. Gives `None` if it is missing or damaged.
+    /// Reads a manifest. Gives `None` if it is missing or damaged, or if its hashes are not those that its objects are named after.
     pub fn load(disk: &dyn Disk, name: &str) -> Result<Option<Self>> {
-        match disk.open(name)? {
-            Some(file) => frame::load(&*file, 0),
-            None => Ok(None),
-        }
+        let manifest = disk.open(name)?.map(|file| frame::load::<Self>(&*file, 0)).transpose()?.flatten();
+        Ok(manifest.filter(|Self(both)| {
+            let named = SegmentName::parse(&both[0].name);
+            named.is_some_and(|named| named.digest.is_none_or(|digest| digest == Digest::of_both(both)))
+        }))
     }
 
     /// Reads the manifest of a segment that ought to have one.
@@ -123,17 +123,73 @@ pub fn read_back(
     Ok(*offset >= file.size + index.size)
 }
 
+/// A segment's object that hashes its chunks as a reader passes them, so that it is downloaded once.
+pub struct Digesting(Arc<dyn DiskFile>, Mutex<Digest>);
+
+impl Digesting {
+    /// Wraps an object that keeps the chunks which were read last.
+    pub fn new(file: Arc<dyn DiskFile>) -> Result<Self> {
+        let digest = Digest { name: String::new(), size: file.size()?, chunks: Vec::new() };
+        Ok(Self(file, Mutex::new(digest)))
+    }
+
+    /// The digest that its name must have, if this is its index.
+    pub fn finish(&self, index: &dyn DiskFile) -> Result<u128> {
+        let mut own = self.1.lock();
+        own.extend(&*self.0, u64::MAX)?;
+        Ok(Digest::of_both(&[own.clone(), Digest::of(String::new(), index)?]))
+    }
+}
+
+impl DiskFile for Digesting {
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, into)?;
+        self.1.lock().extend(&*self.0, offset + into.len() as u64)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn set_size(&self, _: u64) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Digest {
     /// Hashes a file that is to be uploaded under this name.
     pub fn of(name: String, file: &dyn DiskFile) -> Result<Self> {
-        let (size, mut chunks) = (file.size()?, Vec::new());
-        let mut buffer = vec![0; CHUNK_BYTES.min(size) as usize];
-        for start in (0..size).step_by(CHUNK_BYTES as usize) {
-            let chunk = &mut buffer[..CHUNK_BYTES.min(size - start) as usize];
-            file.read_at(start, chunk)?;
-            chunks.push(*blake3::hash(chunk).as_bytes());
+        let mut digest = Self { name, size: file.size()?, chunks: Vec::new() };
+        digest.extend(file, u64::MAX)?;
+        Ok(digest)
+    }
+
+    /// Hashes the further chunks that begin before an offset.
+    fn extend(&mut self, file: &dyn DiskFile, until: u64) -> io::Result<()> {
+        let mut chunk = Vec::new();
+        for start in
+            (self.chunks.len() as u64 * CHUNK_BYTES..until.min(self.size)).step_by(CHUNK_BYTES as usize)
+        {
+            chunk.resize(CHUNK_BYTES.min(self.size - start) as usize, 0);
+            file.read_at(start, &mut chunk)?;
+            self.chunks.push(*blake3::hash(&chunk).as_bytes());
         }
-        Ok(Self { name, size, chunks })
+        Ok(())
+    }
+
+    /// What the names of a segment and its index end with. It does not cover those names.
+    fn of_both(both: &[Self; 2]) -> u128 {
+        let nameless = both.each_ref().map(|it| ("", it.size, &it.chunks));
+        let hash = blake3::hash(&epochal_protocol::codec::encode(&nameless));
+        u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
     /// Uploads the file that was hashed. It counts as uploaded only once all of it has been read back.

@@ -38,6 +38,17 @@ pub fn check_network(
     Ok(false)
 }
 
+/// Refuses a node's own archive if it holds another network's log just now. Another disk can be mounted in its place at any time, so
+/// every write comes after this. It reads one checkpoint, and lists the archive only if that is not there.
+pub fn check_before_write(dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<()> {
+    let name = dir.checkpoints().first_filed().map(checkpoints::file_name).unwrap_or_default();
+    let size = if name.is_empty() { None } else { archive.size_of(&name).map_err(StoreError::Archive)? };
+    if !check_network(dir, archive, &size.map(|size| (name, size)).into_iter().collect())? {
+        check_network(dir, archive, &archive.objects().map_err(StoreError::Archive)?.into_iter().collect())?;
+    }
+    Ok(())
+}
+
 /// The network that a checkpoint's object names, unless it is damaged.
 fn network_in(archive: &Arc<dyn Archive>, name: &str, size: u64) -> Result<Option<NetworkId>> {
     match frame::load::<CertifiedCheckpoint>(&Remote::unchecked(archive.clone(), name.into(), size), 0) {

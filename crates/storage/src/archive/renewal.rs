@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use super::manifest::{CHUNK_BYTES, Digest, Manifest};
 use super::mending::{Mending, has_parity, upload_parity};
+use super::ownership::check_before_write;
 use super::remote::Remote;
 use crate::data_dir::DataDir;
 use crate::error::Result;
@@ -36,10 +37,12 @@ pub fn renew(dir: &DataDir, archive: &Arc<dyn Archive>, segment: &Segment, scrat
             return Err(StoreError::Io(std::io::Error::other(format!("{name} came back changed"))));
         }
         if has_rotted {
+            check_before_write(dir, archive)?;
             digest.upload(&**archive, &*copy)?;
             tracing::warn!("the archive's {} had rotted, and was mended from its parity", digest.name);
         }
         if !has_parity(archive, &digest.name, digest.size)? {
+            check_before_write(dir, archive)?;
             upload_parity(archive, &digest.name, &*copy, (dir.disk(), scratch))?;
         }
     }

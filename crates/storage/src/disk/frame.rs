@@ -96,6 +96,13 @@ impl Frames {
         Ok(())
     }
 
+    /// Whether a file has the buffered frames where they would be written.
+    pub fn are_in(&self, file: &dyn DiskFile) -> Result<bool> {
+        let mut held = vec![0; self.bytes.len()];
+        file.read_at(self.written, &mut held)?;
+        Ok(held == self.bytes)
+    }
+
     /// Writes the buffered frames, and syncs the file.
     pub fn sync(&mut self, file: &dyn DiskFile) -> Result<()> {
         self.write(file)?;

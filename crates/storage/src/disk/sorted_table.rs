@@ -99,6 +99,13 @@ impl TableWriter {
         pointer.push(&self.0.push(head));
         disk::write_whole(disk, name, |file| pointer.write(file).and_then(|()| self.0.write(file)))
     }
+
+    /// Whether a file is, byte for byte, the one that [`Self::finish`] would write.
+    pub fn would_write(mut self, head: &impl BorshSerialize, file: &dyn DiskFile) -> Result<bool> {
+        let mut pointer = Frames::at(0);
+        pointer.push(&self.0.push(head));
+        Ok(file.size()? == self.0.end() && pointer.are_in(file)? && self.0.are_in(file)?)
+    }
 }
 
 /// Reads the head that [`TableWriter::finish`] wrote.

@@ -14,7 +14,7 @@ use crate::StoreError;
 use crate::data_dir::{DataDir, SegmentFile};
 use crate::disk::frame::Frames;
 use crate::error::Result;
-use crate::file_names::Kind;
+use crate::file_names::{Kind, SegmentName};
 use crate::log::bridges;
 use crate::log::catalog::Segment;
 use crate::log::index::OpenIndex;
@@ -29,15 +29,24 @@ const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
 pub struct Backfill {
     filling: Option<Filling>,
     mender: Mender,
+    /// Whether nothing has shown its entries to lead to the head.
+    is_unproved: bool,
 }
 
 struct Filling {
     segment: SegmentFile,
     frames: Frames,
     index: Arc<RwLock<OpenIndex>>,
+    /// The log tree after its last entry.
+    end: Frontier,
 }
 
 impl Backfill {
+    /// A writer of the entries that are left of a damaged segment. They are proved only if that was.
+    pub fn salvaging(dir: &DataDir, damaged: SegmentName) -> Self {
+        Self { is_unproved: !dir.catalog().lineage.is_proved(damaged), ..Self::default() }
+    }
+
     /// Stores a verified page from a peer. It is ignored unless it begins in a gap, since a repair may have
     /// closed that after it was asked for.
     pub fn keep(&mut self, dir: &DataDir, ProvedEntries { mut entries, proof }: ProvedEntries) -> Result<()> {
@@ -51,6 +60,9 @@ impl Backfill {
         let bridge =
             bridge.take_while(|(subtree, _)| (subtree.index + 1) << subtree.level <= gap.end).collect();
         entries.truncate(usize::try_from(gap.end - gap.start).unwrap_or(usize::MAX));
+        if !self.is_unproved && self.filling.as_ref().is_none_or(|filling| filling.end != before) {
+            dir.catalog().lineage.anchor(gap.start, before.root());
+        }
         let new_nodes = epochal_ledger::grow_log_tree(before, &entries);
         self.add(dir, entries, &new_nodes)?;
         dir.catalog().set_bridge(bridge);
@@ -74,33 +86,44 @@ impl Backfill {
         }
     }
 
-    /// Stores and syncs entries that were made from remains. They come with no bridge, and no other node has them.
+    /// Stores and syncs entries that were made from remains. They come with no bridge, and no other node has them. The remains
+    /// may be of a false backup, so they are not proved yet.
     pub fn keep_mended(&mut self, dir: &DataDir, proved: ProvedEntries) -> Result<()> {
         if let Some(Entry { position, .. }) = proved.entries.first() {
             tracing::info!(
                 "the entries from position {position} on were made from the remains of their records"
             );
         }
+        self.finish(dir)?;
+        Self { is_unproved: true, ..Self::default() }.keep_all(dir, vec![proved])
+    }
+
+    /// Stores and syncs consecutive pages that come with no bridge.
+    pub fn keep_all(&mut self, dir: &DataDir, pages: Vec<ProvedEntries>) -> Result<()> {
         Self::keep_bridge(dir)?;
-        self.keep(dir, proved)?;
+        pages.into_iter().try_for_each(|page| self.keep(dir, page))?;
         self.finish(dir)
     }
 
     /// Appends entries, starting a new segment unless they continue the current one and it has room.
     pub fn add(&mut self, dir: &DataDir, entries: Vec<Entry>, new_nodes: &NewNodes) -> Result<()> {
         let goes_on = |filling: &Filling| {
-            filling.index.read().leaves().end == new_nodes.before().leaves()
-                && filling.frames.end() < dir.options().segment_bytes
+            filling.end == *new_nodes.before() && filling.frames.end() < dir.options().segment_bytes
         };
         let filling = match &mut self.filling {
             Some(filling) if goes_on(filling) => filling,
             _ => {
                 self.finish(dir)?;
                 let segment = dir.create_segment(Kind::Fill)?;
+                if self.is_unproved {
+                    dir.catalog().lineage.doubt(segment.name);
+                }
                 let index = Arc::new(RwLock::new(OpenIndex::new(new_nodes.before().clone())));
-                self.filling.insert(Filling { frames: Frames::marked(segment.name.marker), segment, index })
+                let frames = Frames::marked(segment.name.marker);
+                self.filling.insert(Filling { frames, segment, index, end: Frontier::default() })
             }
         };
+        filling.end = new_nodes.after().clone();
         filling.index.write().add(filling.frames.end(), &entries, new_nodes);
         filling.frames.push(&LogRecord::Fill(new_nodes.before().clone(), entries));
         filling.frames.write(&*filling.segment.file)?;
@@ -113,7 +136,7 @@ impl Backfill {
 
     /// Syncs the segment being filled, and ends it.
     pub fn finish(&mut self, dir: &DataDir) -> Result<()> {
-        if let Some(Filling { segment, mut frames, index }) = self.filling.take() {
+        if let Some(Filling { segment, mut frames, index, .. }) = self.filling.take() {
             frames.sync(&*segment.file)?;
             frames.push(&LogRecord::Witness);
             frames.write(&*segment.file)?;

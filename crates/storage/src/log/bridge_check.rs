@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use epochal_ledger::HistoryPolicy;
-use epochal_protocol::Position;
+use epochal_protocol::{Entry, Position, ProvedEntries};
 
 use crate::data_dir::DataDir;
 use crate::error::Result;
+use crate::log::bridges;
 use crate::log::reader::Reader;
 use crate::public;
 
@@ -33,14 +34,20 @@ impl BridgeCheck {
 }
 
 /// The last entry that is not waived, and has no proof for want of the bridge over the gap after it. If the entry just before a gap can
-/// be proved across it, so can all earlier ones.
+/// be proved across it, so can all earlier ones, and the root there is an [anchor](super::lineage).
 pub fn last_unproved(dir: &DataDir, policy: &HistoryPolicy) -> Result<Option<Position>> {
     let gaps = dir.catalog().gaps();
-    let under = dir.catalog().written();
+    let (len, root) = dir.catalog().head();
     for last in gaps.iter().rev().filter_map(|gap| last_kept_before(gap.start, policy)) {
-        let is_held = !gaps.iter().any(|gap| gap.contains(&last));
-        if is_held && public::proved_entries(dir, &mut Reader::new(dir), last, under, 1, 0)?.is_none() {
-            return Ok(Some(last));
+        if gaps.iter().any(|gap| gap.contains(&last)) {
+            continue;
+        }
+        let holds = |it: &ProvedEntries| {
+            it.proof.verify(last.0 - 1, it.entries.iter().map(Entry::hash), len, &root).is_ok()
+        };
+        match public::proved_entries(dir, &mut Reader::new(dir), last, Position(len), 1, 0)?.filter(holds) {
+            Some(proved) => bridges::anchor_after(dir, &proved.entries, &proved.proof),
+            None => return Ok(Some(last)),
         }
     }
     Ok(None)

@@ -6,8 +6,9 @@
 //!
 //! They are not trusted: a proof that uses one is verified before it is served.
 
-use epochal_protocol::log_tree::{Subtree, cover};
-use epochal_protocol::{Hash, Position, ProvedEntries};
+use epochal_ledger::grow_log_tree;
+use epochal_protocol::log_tree::{Frontier, RangeProof, Subtree, cover};
+use epochal_protocol::{Entry, Hash, Position, ProvedEntries};
 
 use crate::data_dir::DataDir;
 use crate::error::Result;
@@ -43,8 +44,18 @@ pub fn keep_from(
     under: Position,
 ) -> Result<()> {
     let Some(last) = entries.last() else { return Ok(()) };
+    anchor_after(dir, &entries, &proof);
     let nodes = cover(last.position.0..under.0).zip(proof.after);
     keep(dir, nodes.filter(|&(subtree, hash)| dir.catalog().bridge_node(subtree) != Some(hash)).collect())
+}
+
+/// Makes an anchor of the root that the log has after some entries, whose proof has been verified.
+pub fn anchor_after(dir: &DataDir, entries: &[Entry], proof: &RangeProof) {
+    let first = entries.first().and_then(|first| first.position.0.checked_sub(1));
+    if let Some(before) = first.and_then(|first| Frontier::new(first, proof.before.clone())) {
+        let nodes = grow_log_tree(before, entries);
+        dir.catalog().lineage.anchor(nodes.after().leaves(), nodes.after().root());
+    }
 }
 
 /// Gives the catalog the nodes that end in its gaps.

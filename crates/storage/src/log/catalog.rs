@@ -8,11 +8,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_protocol::log_tree::Subtree;
-use epochal_protocol::{Hash, Position};
+use epochal_protocol::{Hash, LedgerHead, Position};
 use parking_lot::RwLock;
 
 use crate::disk::parity;
 use crate::file_names::{INDEX, Kind, LOST, MANIFEST, SegmentName, SenderRanges};
+use crate::log::anchors::Lineage;
 use crate::log::index::OpenIndex;
 
 /// A segment, as the catalog knows it.
@@ -155,8 +156,9 @@ pub struct Catalog {
     exempt: u64,
     /// The first leaves of the pruned segments.
     pruned: BTreeSet<u64>,
-    /// The length of the log.
+    /// The length of the log, and its root.
     written: Position,
+    root: Option<Hash>,
     /// How much of it would survive a power loss.
     synced: Position,
     /// Finished, and waiting for their indexes to be written.
@@ -188,6 +190,10 @@ pub struct Catalog {
     /// The first leaves of those whose bytes have yet to be read back.
     unread: BTreeSet<u64>,
     lost: LostSegments,
+    /// Those that lie within a segment which is not proved. They take its place if it is lost or foreign.
+    displaced: Vec<Segment>,
+    /// Which segments are known to lead to the head.
+    pub lineage: Lineage,
 }
 
 impl Catalog {
@@ -201,9 +207,14 @@ impl Catalog {
         self.synced
     }
 
-    /// Records the length of the log. It can fall, after a state sync to an earlier position.
-    pub fn set_written(&mut self, position: Position) {
-        self.written = position;
+    /// The length of the log that can be read, and its root.
+    pub fn head(&self) -> (u64, Hash) {
+        (self.written.0, self.root.unwrap_or(Hash::ZERO))
+    }
+
+    /// Records where the log ends. Its length can fall, after a state sync to an earlier position.
+    pub fn set_written(&mut self, head: &LedgerHead) {
+        (self.written, self.root) = (head.position, Some(head.log_root));
     }
 
     /// Records that all that was written has been synced.
@@ -212,22 +223,24 @@ impl Catalog {
     }
 
     /// Adds a segment, or brings it up to date. If it covers another, or another covers it, the redundant one is
-    /// discarded.
+    /// discarded once the other is proved.
     pub fn insert(&mut self, segment: Segment) {
         let Range { start, end } = segment.leaves;
         if segment.is_growing() && segment.name.kind == Kind::Log {
             self.empty_end = (start == end).then(|| segment.clone());
         }
         let covers = |other: &Segment| other.name != segment.name && other.leaves.end >= end;
-        if start == end || self.at_or_before(start).is_some_and(covers) {
+        if start == end {
             return self.discard(segment);
+        } else if let Some(cover) = self.at_or_before(start).filter(|other| covers(other)) {
+            return self.displace(segment, cover.name);
         }
         let covered: Vec<_> =
             self.segments.extract_if(start..end, |_, other| other.leaves.end <= end).collect();
         for (start, other) in covered {
             self.unlist(start);
             if other.name != segment.name {
-                self.discard(other);
+                self.displace(other, segment.name);
             }
         }
         match &segment.stage {
@@ -252,6 +265,25 @@ impl Catalog {
         self.segments.insert(start, segment);
         self.note_hole_before(start);
         self.note_hole_before(start + 1);
+    }
+
+    fn displace(&mut self, segment: Segment, by: SegmentName) {
+        if self.lineage.is_proved(by) || segment.is_growing() {
+            self.discard(segment);
+        } else {
+            self.displaced.push(segment);
+        }
+    }
+
+    /// Lists the displaced segments again, or discards those that a proved one covers.
+    fn settle_displaced(&mut self) {
+        std::mem::take(&mut self.displaced).into_iter().for_each(|segment| self.insert(segment));
+    }
+
+    /// Records that a segment is proved.
+    pub fn accept(&mut self, name: SegmentName) {
+        self.lineage.accept(name);
+        self.settle_displaced();
     }
 
     /// Removes the segment that begins at this leaf, leaving a gap. The caller decides what becomes of its files.
@@ -360,6 +392,7 @@ impl Catalog {
 
     /// Ends the repair that was begun.
     pub fn end_repair(&mut self) {
+        self.settle_displaced();
         self.repairs.1 += 1;
         assert_eq!(self.repairs.0, self.repairs.1, "one segment is repaired at a time");
     }
@@ -382,7 +415,8 @@ impl Catalog {
 
     /// The discarded log segments that reach a position, and have yet to be deleted.
     pub fn discarded_reaching(&self, position: Position) -> Vec<SegmentName> {
-        let reaching = self.garbage.iter().filter(|segment| segment.leaves.end >= position.0);
+        let reaching =
+            self.garbage.iter().chain(&self.displaced).filter(|segment| segment.leaves.end >= position.0);
         reaching.map(|segment| segment.name).filter(|name| name.kind == Kind::Log).collect()
     }
 
@@ -419,6 +453,11 @@ impl Catalog {
     /// given its bridge.
     pub fn unread(&mut self) -> &mut BTreeSet<u64> {
         &mut self.unread
+    }
+
+    /// Whether the segment that begins at this leaf is one of those.
+    pub fn is_unread(&self, start: u64) -> bool {
+        self.unread.contains(&start)
     }
 
     /// The newest of those that is still part of the history.
@@ -534,6 +573,7 @@ impl Catalog {
             |oldest: &&Segment| matches!(oldest.stage, Stage::Pruned) && oldest.leaves.end <= self.exempt;
         let oldest = self.at_or_after(0).filter(is_spent)?.clone();
         self.remove(oldest.leaves.start);
+        self.lineage.accept(oldest.name);
         Some(oldest)
     }
 
@@ -545,6 +585,17 @@ impl Catalog {
             taken.extend(below.map(|(start, end)| SenderRanges { tier, leaves: start..end }));
         }
         taken
+    }
+
+    /// The summaries that a search could consult for any of these leaves.
+    pub fn summaries_among(&self, leaves: &Range<u64>) -> Vec<SenderRanges> {
+        let mut found = Vec::new();
+        for (tier, summaries) in self.summaries.iter().enumerate() {
+            let before = summaries.range(..leaves.start).next_back().filter(|(_, end)| **end > leaves.start);
+            let among = before.into_iter().chain(summaries.range(leaves.clone()));
+            found.extend(among.map(|(&start, &end)| SenderRanges { tier, leaves: start..end }));
+        }
+        found
     }
 
     /// The summaries that cover a leaf, widest first.

@@ -122,6 +122,29 @@ impl OpenIndex {
 
     /// Writes the index as a file of sorted tables.
     pub fn write(&self, disk: &dyn Disk, name: &str) -> Result<()> {
+        let (writer, head) = self.tables();
+        writer.finish(&head, disk, name)
+    }
+
+    /// The requests among these leaves, ascending.
+    pub fn requests_among(&self, leaves: &Range<u64>) -> Vec<RequestId> {
+        let all = self.requests.iter().flat_map(|(&sender, used)| {
+            let among =
+                used.iter().filter(|(_, nth)| leaves.contains(&(self.start.leaves() + u64::from(*nth))));
+            among.map(move |&(sequence, _)| RequestId { sender, sequence })
+        });
+        let mut ids = Vec::from_iter(all);
+        ids.sort_unstable();
+        ids
+    }
+
+    /// Whether a file is this index.
+    pub fn is_written_in(&self, file: &dyn DiskFile) -> Result<bool> {
+        let (writer, head) = self.tables();
+        writer.would_write(&head, file)
+    }
+
+    fn tables(&self) -> (TableWriter, IndexHead) {
         let requests = self.requests.iter().flat_map(|(&sender, used)| {
             let mut used = used.clone();
             used.sort_unstable();
@@ -134,7 +157,7 @@ impl OpenIndex {
             nodes: writer.table(self.nodes.iter().copied()),
             requests: writer.table(requests),
         };
-        writer.finish(&head, disk, name)
+        (writer, head)
     }
 }
 

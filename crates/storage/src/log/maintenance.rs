@@ -2,6 +2,7 @@
 //!
 //! Repair never deletes an intact entry before it has been copied and synced, nor effects that recovery may need.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochal_protocol::Position;
@@ -13,9 +14,9 @@ use crate::disk::{frame, parity};
 use crate::error::Result;
 use crate::log::backfill::Backfill;
 use crate::log::catalog::{Segment, Stage};
-use crate::log::index::OpenIndex;
+use crate::log::hashing::Hashed;
 use crate::log::scan::{Scan, scan_segment};
-use crate::log::{bridges, remains, seams};
+use crate::log::{bridges, lineage, remains, seams};
 
 /// The archived position moves by a whole epoch at once, and flushes must not wait for all those deletions.
 const FORGOTTEN_AT_ONCE: usize = 64;
@@ -45,17 +46,8 @@ pub fn seal(dir: &DataDir) -> Result<()> {
 pub fn adopt(dir: &DataDir, segment: &SegmentFile, first: Option<u64>, until: u64) -> Result<Scan> {
     segment.file.sync()?;
     parity::mend(dir.disk(), &segment.name.to_string())?;
-    let mut index = None::<OpenIndex>;
-    let mut unbroken = true;
-    let mut found = scan_segment(segment, |offset, entries, new_nodes| {
-        let index = index.get_or_insert_with(|| OpenIndex::new(new_nodes.before().clone()));
-        unbroken &= index.leaves().end == new_nodes.before().leaves();
-        if unbroken {
-            index.add(offset, &entries, new_nodes);
-        }
-        Ok(())
-    })?;
-    found.damaged |= !unbroken || index.as_ref().map_or(0, |index| index.leaves().end) < until;
+    let Hashed { runs, index, scan: mut found, .. } = Hashed::of(segment, &BTreeSet::new())?;
+    found.damaged |= runs.len() > 1 || runs.first().map_or(0, |run| run.leaves.end) < until;
     match index.filter(|_| !found.damaged) {
         Some(index) => dir.catalog().insert(Segment::finished(segment.name, Arc::new(RwLock::new(index)))),
         None => {
@@ -64,7 +56,8 @@ pub fn adopt(dir: &DataDir, segment: &SegmentFile, first: Option<u64>, until: u6
                     "{} is damaged; keeping what is good, and asking peers for the rest",
                     segment.name
                 );
-                let (mut salvage, mut lost, mut next) = (Backfill::default(), Vec::new(), 0);
+                let (mut salvage, mut lost, mut next) =
+                    (Backfill::salvaging(dir, segment.name), Vec::new(), 0);
                 scan_segment(segment, |_, entries, new_nodes| {
                     lost.extend(Some(next..new_nodes.before().leaves()).filter(|gap| !gap.is_empty()));
                     next = new_nodes.after().leaves();
@@ -119,7 +112,14 @@ pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<Option<Position>
         catalog.clear_suspect(start);
         let Some(segment) = segment else { continue };
         catalog.begin_repair(start);
+        let is_foreign = catalog.lineage.take_foreign(segment.name);
         drop(catalog);
+        repaired = repaired.max(Some(Position(segment.leaves.end)));
+        if is_foreign {
+            lineage::set_aside(dir, &segment)?;
+            dir.catalog().end_repair();
+            continue;
+        }
         let nodes = match dir.index_of(&segment).and_then(|index| index.nodes()) {
             Err(StoreError::Damaged(_)) => Vec::new(),
             nodes => nodes?,
@@ -141,7 +141,6 @@ pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<Option<Position>
         }
         bridges::keep(dir, nodes)?;
         dir.catalog().end_repair();
-        repaired = repaired.max(Some(Position(segment.leaves.end)));
     }
     Ok(repaired)
 }

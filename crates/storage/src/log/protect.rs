@@ -199,8 +199,9 @@ impl Protector {
         seams::keep_all(dir, &segment)?;
         if let Some(parity) = dir.disk().open(&parity::name_for(&segment.name.to_string()))? {
             parity.advise(Advice::Done);
-            // Old history would otherwise fill the page cache.
-            if dir.catalog().segments_from(segment.leaves.end).nth(1).is_some() {
+            // Old history would otherwise fill the page cache. A segment that is not proved is about to be hashed.
+            let is_proved = dir.catalog().lineage.is_proved(segment.name);
+            if is_proved && dir.catalog().segments_from(segment.leaves.end).nth(1).is_some() {
                 dir.open(&segment.name.to_string())?.advise(Advice::Done);
             }
         }

@@ -52,6 +52,10 @@ pub struct Reader<'a> {
     meter: Meter,
     /// Whether the proof being built has used the catalog's bridge.
     bridged: bool,
+    /// Whether it has drawn on a segment that is not [proved](super::lineage). Its caches may then hold anything.
+    is_in_doubt: bool,
+    /// The length and the root of the log against which it last verified a proof.
+    verified_under: Option<(u64, Hash)>,
 }
 
 struct Opened {
@@ -80,6 +84,8 @@ impl<'a> Reader<'a> {
             group: None,
             meter: Meter::default(),
             bridged: false,
+            is_in_doubt: false,
+            verified_under: None,
         }
     }
 
@@ -150,7 +156,74 @@ impl<'a> Reader<'a> {
 
     /// The root of the log of length `len`, if this node holds the entry on either side of that.
     pub fn held_root(&mut self, len: u64) -> Result<Option<Hash>> {
-        or_none(self.root(len))
+        let Some(segment) = self.touching(len) else { return Ok(None) };
+        self.root_in(segment, len)
+    }
+
+    /// The same, unless that root is seen not to lead to the head.
+    pub fn unrefuted_root(&mut self, len: u64) -> Result<Option<Hash>> {
+        or_none(self.root_to_verify_under(len))
+    }
+
+    /// The root of the log at a length that this segment reaches, by its word alone if the reader is new.
+    pub fn root_in(&mut self, segment: Segment, len: u64) -> Result<Option<Hash>> {
+        Ok(or_none(self.tree_in(segment, len))?.map(|tree| tree.root()))
+    }
+
+    /// The true root of the log at a length, if that is the head's or the segment that goes on from there is proved.
+    pub fn root_after(&mut self, len: u64) -> Result<Option<Hash>> {
+        let catalog = self.dir.catalog();
+        let (head, next) = (catalog.head(), catalog.holding(len));
+        let next = next.filter(|next| catalog.lineage.is_proved(next.name)).cloned();
+        drop(catalog);
+        match next {
+            _ if len == head.0 => Ok(Some(head.1)),
+            Some(next) => self.afresh().root_in(next, len),
+            None => Ok(None),
+        }
+    }
+
+    /// The root of the log at a length, if this node's segments show that it leads to a later `head` of this length and root.
+    pub fn root_leading_to(&mut self, len: u64, head: (u64, Hash)) -> Result<Option<Hash>> {
+        let Some(segment) = self.touching(len) else { return Ok(None) };
+        let Some(tree) = or_none(self.tree_in(segment, len))? else { return Ok(None) };
+        Ok((self.leads_to(&tree, head)? == Some(true)).then(|| tree.root()))
+    }
+
+    /// Whether a log tree grows into the one of this length and root, by the nodes that this node has. It is `None` if some are
+    /// missing. A yes is a proof, but a no may be the fault of those nodes.
+    pub fn leads_to(&mut self, tree: &Frontier, (len, root): (u64, Hash)) -> Result<Option<bool>> {
+        let first = tree.leaves();
+        let Some(near) = self.holding(first).or_else(|| self.touching(first)) else { return Ok(None) };
+        self.bridged = false;
+        let after =
+            self.open(near).and_then(|near| cover(first..len).map(|it| self.node(it, &near)).collect());
+        let before = tree.peaks().map(|(_, hash)| hash).collect();
+        let proof = or_none(after)?.map(|after| RangeProof { before, after });
+        Ok(proof.map(|proof| proof.verify(first, std::iter::empty(), len, &root).is_ok()))
+    }
+
+    /// Whether some consecutive entries that it has read are seen not to be this log's.
+    pub fn refutes(&mut self, entries: &[Entry]) -> Result<bool> {
+        let Some(first) = entries.first().filter(|_| self.is_in_doubt) else { return Ok(false) };
+        let (first, head) = (first.position.0 - 1, self.dir.catalog().head());
+        let Some(segment) = self.holding(first) else { return Ok(true) };
+        let Some(before) = or_none(self.tree_in(segment, first))? else { return Ok(false) };
+        let is_refuted = self.leads_to(grow_log_tree(before, entries).after(), head)? == Some(false);
+        self.doubt_unless(!is_refuted);
+        Ok(is_refuted)
+    }
+
+    /// A reader with empty caches, whose bytes count as this one's.
+    fn afresh(&self) -> Self {
+        Self { meter: self.meter.clone(), ..Self::new(self.dir) }
+    }
+
+    /// Has the fault sought after a proof has failed, unless a bridge may explain that.
+    fn doubt_unless(&self, holds: bool) {
+        if !holds && !self.bridged {
+            self.dir.catalog().lineage.raise_doubt();
+        }
     }
 
     /// Finds and proves a batch of receipts, and calls `answer` for each.
@@ -287,27 +360,45 @@ impl<'a> Reader<'a> {
         self.bridged = false;
         self.hash_group(leaves.start / GROUP_LEAVES);
         let proof = RangeProof::build(leaves.clone(), len, |subtree| self.node(subtree, &home))?;
-        if self.bridged {
-            // The bridge may come from a proof under too short a log, and then it is wrong.
-            let root = self.root(len)?;
-            proof
-                .verify(leaves.start, entries.iter().map(Entry::hash), len, &root)
-                .or(Err(Unreadable::Missing))?;
+        // A bridge may come from a proof under too short a log, and then it is wrong.
+        if self.bridged || self.is_in_doubt {
+            let root = self.root_to_verify_under(len)?;
+            let holds = proof.verify(leaves.start, entries.iter().map(Entry::hash), len, &root).is_ok();
+            self.doubt_unless(holds);
+            holds.then_some(()).ok_or(Unreadable::Missing)?;
         }
         Ok(proof)
     }
 
-    /// The root of the log at a length, from a segment that reaches it or begins there. So it rests on no bridge.
-    fn root(&mut self, len: u64) -> Result<Hash, Unreadable> {
-        let last = self.open(self.touching(len).ok_or(Unreadable::Missing)?)?;
+    /// The root of the log at a length, unless that is seen not to lead to the head. Across a gap with no bridge nothing can tell,
+    /// and whoever asks under so old a root has a certificate for it.
+    fn root_to_verify_under(&mut self, len: u64) -> Result<Hash, Unreadable> {
+        let head = self.dir.catalog().head();
+        if let Some((_, root)) =
+            [Some(head), self.verified_under].into_iter().flatten().find(|it| it.0 == len)
+        {
+            return Ok(root);
+        }
+        let mut reader = self.afresh();
+        let tree = reader.tree_in(self.touching(len).ok_or(Unreadable::Missing)?, len)?;
+        if reader.is_in_doubt && reader.leads_to(&tree, head).map_err(Unreadable::Failed)? == Some(false) {
+            reader.doubt_unless(false);
+            return Err(Unreadable::Missing);
+        }
+        Ok(self.verified_under.insert((len, tree.root())).1)
+    }
+
+    /// The log tree at a length, from a segment that reaches it or begins there. So it rests on no bridge.
+    fn tree_in(&mut self, segment: Segment, len: u64) -> Result<Frontier, Unreadable> {
+        let last = self.open(segment)?;
         let peaks = cover(0..len).map(|peak| self.node(peak, &last)).collect::<Result<_, _>>()?;
-        Ok(Frontier::new(len, peaks).ok_or(Unreadable::Missing)?.root())
+        Frontier::new(len, peaks).ok_or(Unreadable::Missing)
     }
 
     fn touching(&self, len: u64) -> Option<Segment> {
         let catalog = self.dir.catalog();
-        catalog
-            .holding(len - 1)
+        len.checked_sub(1)
+            .and_then(|last| catalog.holding(last))
             .or_else(|| catalog.next_start(len).filter(|next| next.leaves.start == len))
             .cloned()
     }
@@ -388,6 +479,7 @@ impl<'a> Reader<'a> {
     fn kept_node(&mut self, subtree: Subtree, segment: Segment) -> Result<Hash, Unreadable> {
         let cache = matches!(segment.stage, Stage::Pruned).then_some(self.dir.archive_cache());
         if let Some(hash) = cache.and_then(|cache| cache.node(subtree)) {
+            self.is_in_doubt |= !self.dir.catalog().lineage.is_proved(segment.name);
             return Ok(hash);
         }
         let opened = self.open(segment)?;
@@ -453,6 +545,7 @@ impl<'a> Reader<'a> {
         if let Some(opened) = self.indexes.get(&segment.name) {
             return Ok(opened.clone());
         }
+        self.is_in_doubt |= !self.dir.catalog().lineage.is_proved(segment.name);
         let index = match segment.open_index() {
             Some(index) => Index::Open(index.clone()),
             None => {

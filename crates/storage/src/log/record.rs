@@ -13,8 +13,8 @@ use epochal_ledger::{Effects, Execution, Tip};
 use epochal_protocol::compact::Skimmed;
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    Block, CertifiedCheckpoint, CommitProof, Content, Entry, Epoch, Header, Height, Outcome, Payload,
-    Position, Proposal, Request, Time,
+    Block, CertifiedCheckpoint, CommitProof, Content, Entry, Epoch, Header, Height, LedgerHead, Outcome,
+    Payload, Position, Proposal, Request, Time,
 };
 
 use crate::DiskFile;
@@ -86,6 +86,17 @@ impl Head {
     /// The length of the log.
     pub fn position(&self) -> Position {
         self.tip.ledger_head.position
+    }
+
+    /// Whether it has the roots that its commit proof names, if it has one. No signature is checked.
+    pub fn is_consistent(&self) -> bool {
+        let roots = |head: &LedgerHead| (head.position, head.log_root, head.state_root);
+        let own = &self.tip.ledger_head;
+        self.tip.frontier.matches(own.position.0, &own.log_root)
+            && self
+                .commit_proof
+                .as_ref()
+                .is_none_or(|proof| proof.ledger_head().map(roots) == Some(roots(own)))
     }
 
     /// Whether a block may yet commit.

@@ -3,6 +3,7 @@
 //!
 //! A segment is read from the disk if it is there, and otherwise from the node's own archive. Its parity is read too, and is made
 //! if it is missing or has rotted, so that later rot mends itself. Damage beyond the parity puts the segment up for repair.
+//! One that is not yet [proved](lineage) is hashed as well.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -17,7 +18,7 @@ use crate::file_names::{Kind, SegmentName};
 use crate::log::catalog::{Segment, Stage};
 use crate::log::protect::Walk;
 use crate::log::scrub::uncache;
-use crate::log::seams;
+use crate::log::{lineage, seams};
 use crate::{Archive, StoreError, archive, disk};
 
 /// The file that holds the leaves which an unfinished pass has yet to read. A pass can take days, and so must outlive restarts.
@@ -139,7 +140,10 @@ impl Reread {
             && segment.name.kind == Kind::Log
             && (segment.leaves.end < until || dir.catalog().has_close_after(segment.leaves.start));
         let reading = match (is_pruned, archive) {
-            (false, _) if self.is_of_pruned_only => Ok(true),
+            // This run has read every byte of one that is proved.
+            _ if self.is_of_pruned_only && (!is_pruned || dir.catalog().lineage.is_proved(segment.name)) => {
+                Ok(true)
+            }
             (false, _) if !is_ending => self.read_local(dir, segment, until, budget),
             (true, Some(archive)) => self.read_pruned(dir, archive, segment, budget),
             _ => {
@@ -197,6 +201,12 @@ impl Reread {
         let is_done = walk.step(dir, segment, until);
         *budget = budget.saturating_sub(walk.bytes_read() - before);
         self.cursor = Some(Cursor::Local(walk));
+        if matches!(is_done, Ok(true))
+            && !segment.is_growing()
+            && !dir.catalog().lineage.is_proved(segment.name)
+        {
+            lineage::prove_alone(dir, segment)?;
+        }
         is_done
     }
 
@@ -211,8 +221,16 @@ impl Reread {
             Some(Cursor::Pruned(name, offset, has_rotted)) if name == segment.name => (offset, has_rotted),
             _ => (0, false),
         };
-        let mut offset = from;
-        let is_done = archive::read_back(dir, archive, segment, &mut offset, || has_rotted = true)?;
+        let (mut offset, is_proved) = (from, dir.catalog().lineage.is_proved(segment.name));
+        let is_done = if is_proved || from > 0 {
+            archive::read_back(dir, archive, segment, &mut offset, || has_rotted = true)?
+        } else {
+            // Hashing reads every byte too.
+            archive::uncache(dir, &**archive, segment)?;
+            offset = lineage::prove_alone(dir, segment)?;
+            has_rotted = dir.archive_cache().take_rot(segment.leaves.start);
+            true
+        };
         if is_done && (has_rotted || !archive::is_protected(dir, archive, segment)?) {
             match archive::renew(dir, archive, segment, self.scratch()) {
                 // It has been read, so an archive that takes no uploads must not hold up a release for ever.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use epochal_ledger::grow_log_tree;
-use epochal_protocol::log_tree::NewNodes;
-use epochal_protocol::{Block, CertifiedCheckpoint, Entry};
+use epochal_protocol::log_tree::{Frontier, NewNodes};
+use epochal_protocol::{Block, CertifiedCheckpoint, Entry, LedgerHead};
 
 use crate::StoreError;
 use crate::data_dir::SegmentFile;
@@ -27,6 +27,12 @@ pub struct Scan {
     pub checkpoints: Vec<Arc<CertifiedCheckpoint>>,
 }
 
+/// Whether these entries bear the positions that follow a tree.
+fn are_placed(entries: &[Entry], before: &Frontier) -> bool {
+    let after = |nth: usize| before.leaves().checked_add(nth as u64 + 1);
+    entries.iter().enumerate().all(|(nth, entry)| Some(entry.position.0) == after(nth))
+}
+
 /// Reads every record of a segment. It calls `found` with the offset, the entries and the new tree nodes of each
 /// record whose place in the log tree is known.
 pub fn scan_segment(
@@ -42,6 +48,11 @@ pub fn scan_segment(
             Some(LogRecord::Commit(head, steps)) => {
                 if !steps.is_empty() {
                     let grown = scan.head.take().zip(record::entries_of(&steps, &**file, &blocks)?);
+                    let grown = grown.filter(|(before, entries)| {
+                        let LedgerHead { position, log_root, .. } = before.tip.ledger_head;
+                        before.tip.frontier.matches(position.0, &log_root)
+                            && are_placed(entries, &before.tip.frontier)
+                    });
                     match grown
                         .map(|(before, entries)| (grow_log_tree(before.tip.frontier, &entries), entries))
                     {
@@ -55,7 +66,8 @@ pub fn scan_segment(
                 (scan.begun, scan.head) = (true, Some(*head));
             }
             Some(LogRecord::Fill(before, entries))
-                if before.peaks().count() == before.leaves().count_ones() as usize =>
+                if before.peaks().count() == before.leaves().count_ones() as usize
+                    && are_placed(&entries, &before) =>
             {
                 let new_nodes = grow_log_tree(before, &entries);
                 found(frame.offset, entries, &new_nodes)?;

@@ -18,7 +18,7 @@ use crate::disk::sorted_table::{self, Cursor, SortedTable, TableWriter};
 use crate::error::Result;
 use crate::file_names::SenderRanges;
 use crate::log::catalog::{Catalog, Segment};
-use crate::log::index::IndexHead;
+use crate::log::index::{IndexHead, OpenIndex};
 use crate::{DiskFile, StoreError, archive};
 
 const FAN_OUT: usize = 16;
@@ -53,7 +53,26 @@ impl SenderRanges {
         }
     }
 
-    fn forget(&self, dir: &DataDir) -> Result<()> {
+    /// Whether its file leaves out a request that a segment has among its leaves, or cannot be read. A search would miss that one.
+    pub fn hides_any(&self, file: &dyn DiskFile, index: &OpenIndex) -> Result<bool> {
+        let hides_any = || {
+            let (table, mut cursor) =
+                (sorted_table::read_head::<SortedTable<RequestId>>(file)?, Cursor::default());
+            for id in index.requests_among(&self.leaves) {
+                if !covers(table.floor(file, id, &mut cursor)?, id) {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        match hides_any() {
+            Err(StoreError::Damaged(_)) => Ok(true),
+            verdict => verdict,
+        }
+    }
+
+    /// Deletes it, so that it is made again.
+    pub fn forget(&self, dir: &DataDir) -> Result<()> {
         dir.catalog().remove_summary(self);
         Ok(dir.disk().remove(&self.name())?)
     }

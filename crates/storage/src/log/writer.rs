@@ -150,7 +150,9 @@ impl Log {
         self.dir.catalog().set_last_close(Position(0));
         self.head = Some(head);
         self.roll()?;
-        self.write(true)
+        self.write(true)?;
+        self.dir.catalog().anchor_head();
+        Ok(())
     }
 
     /// Ends a batch: writes what was buffered, syncs it if asked or if that is due, and updates the catalog.
@@ -166,7 +168,7 @@ impl Log {
             self.frames.write(&*self.segment.file)?;
         }
         let mut catalog = self.dir.catalog();
-        catalog.set_written(self.head.as_ref().map_or(Position(0), Head::position));
+        self.head.iter().for_each(|head| catalog.set_written(&head.tip.ledger_head));
         if sync {
             catalog.mark_synced();
             if let Some(previous) = self.previous.take() {

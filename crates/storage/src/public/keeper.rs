@@ -5,6 +5,7 @@
 //! Only a loss is saved. After a start, checking begins where the ledger says that a quorum has got to, and no archive is
 //! sound until it has passed its samples again.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -55,6 +56,8 @@ pub struct Keeper {
 pub struct Standing {
     /// How many volumes have been checked in full, if the archive is sound.
     checked: Option<u64>,
+    /// The archive's [tenure] when it came to that.
+    tenure: Option<u64>,
     is_damaged: bool,
     is_unreachable: bool,
 }
@@ -62,12 +65,14 @@ pub struct Standing {
 impl Standing {
     /// That of an archive of which nothing is known but whether it can be reached.
     pub fn unchecked(is_reachable: bool) -> Self {
-        Self { checked: None, is_damaged: false, is_unreachable: !is_reachable }
+        Self { checked: None, tenure: None, is_damaged: false, is_unreachable: !is_reachable }
     }
 }
 
 #[derive(Default)]
 struct Seen {
+    /// The archive's [tenure] in which all this was seen.
+    tenure: Option<u64>,
     /// The first volume that neither this node nor a quorum has checked in full.
     unchecked: u64,
     /// How many samples of the volumes before that one have passed in a row.
@@ -82,6 +87,11 @@ struct Seen {
     is_ours: bool,
     is_untried: bool,
     is_unreachable: bool,
+}
+
+/// It changes whenever an archive may have been dropped or added: it is how many have been dropped, if the ledger names this one.
+fn tenure(policy: &HistoryPolicy, public: &PublicArchive) -> Option<u64> {
+    policy.archive(&public.name).map(|_| policy.dropped)
 }
 
 /// The standings of the archives that the ledger names, each with the position through which a quorum has checked it.
@@ -112,7 +122,9 @@ pub fn may_forget(dir: &DataDir, policy: &HistoryPolicy, standings: &[Standing])
 /// Sums up the standings of the archives. Its `exempt` and `is_readable` are left for the caller to work out.
 pub fn report(dir: &DataDir, policy: &HistoryPolicy, standings: &[Standing]) -> ArchiveReport {
     let entries = Layout { level: dir.options().volume_level }.entries();
-    let volumes = named(dir, policy, standings).into_iter().filter_map(|(standing, _)| standing.checked);
+    let current =
+        named(dir, policy, standings).into_iter().filter(|(it, _)| it.tenure == Some(policy.dropped));
+    let volumes = current.filter_map(|(standing, _)| standing.checked);
     let mut checked = Vec::from_iter(volumes.map(|volumes| Position((volumes + 1) * entries - 1)));
     checked.sort_unstable_by(|a, b| b.cmp(a));
     let by_all = checked.last().filter(|_| checked.len() == policy.archives.len());
@@ -164,6 +176,12 @@ impl Keeper {
         let layout = Layout { level: dir.options().volume_level };
         let (public, mut seen) = (&dir.options().public_archives[self.nth], std::mem::take(&mut self.seen));
         let checked = policy.archive(&public.name).map_or(Position(0), |named| named.checked);
+        if tenure(&policy, public) != seen.tenure {
+            // It may have been dropped and added again, with other contents. So what this node alone has seen counts no more.
+            (seen.unchecked, seen.passed, seen.is_ours) = (0, 0, false);
+            seen.unsearched.clear();
+            seen.tenure = tenure(&policy, public);
+        }
         self.policy = policy;
         let skipped = seen.unchecked..checked.0 / layout.entries();
         if !skipped.is_empty() {
@@ -210,10 +228,15 @@ impl Keeper {
 
     /// What it has concluded so far.
     pub fn standing(&self) -> Standing {
-        let Seen { unchecked, passed, lost, unanswered, is_untried, is_unreachable, .. } = self.seen;
+        let Seen { tenure, unchecked, passed, lost, unanswered, is_untried, is_unreachable, .. } = self.seen;
         let is_answering = !is_untried && !is_unreachable && unanswered.is_none();
         let is_sound = lost.is_none() && is_answering && (unchecked == 0 || passed >= SAMPLES);
-        Standing { checked: is_sound.then_some(unchecked), is_damaged: lost.is_some(), is_unreachable }
+        Standing {
+            checked: is_sound.then_some(unchecked),
+            tenure,
+            is_damaged: lost.is_some(),
+            is_unreachable,
+        }
     }
 
     fn tend_one(
@@ -436,9 +459,14 @@ impl Keeper {
             return Ok(is_there);
         }
         if !is_there {
-            if let Some(size) = size()? {
-                check_network(dir, &public.archive, &[(name.clone(), size)].into())?;
+            // Another disk may have been mounted in its place since the listing.
+            let mut near = BTreeMap::new();
+            for name in [volume.saturating_sub(1), volume].map(|volume| layout.name(volume)) {
+                let size = public.archive.size_of(&name).map_err(Fault::Unreachable)?;
+                near.extend(size.map(|size| (name, size)));
             }
+            near.into_iter()
+                .try_for_each(|object| check_network(dir, &public.archive, &[object].into()).map(drop))?;
             layout.convert(&*file, FORMAT)?;
         }
         // The parity goes first, so that no crash leaves a volume beside the parity of another format's.

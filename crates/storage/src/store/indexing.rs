@@ -16,7 +16,7 @@ use crate::disk::bad_sectors::is_unread;
 use crate::error::Result;
 use crate::log::reader::Reader;
 use crate::state::pages::PAGES_AT_ONCE;
-use crate::{Archive, StoreError, public, scattered};
+use crate::{Archive, StoreError, archive, public, scattered};
 
 impl Store {
     /// From now on gives `follower` every execution that commits, in order, once its entries can be read. It is called on the
@@ -28,6 +28,17 @@ impl Store {
     /// The node's own archive, if it has one.
     pub fn own_archive(&self) -> Option<Arc<dyn Archive>> {
         self.dir.options().archive.clone()
+    }
+
+    /// Fails with [`StoreError::Archive`] unless that archive may be written to now: it must not hold another network's log.
+    pub fn check_own_archive(&self) -> Result<(), StoreError> {
+        self.own_archive().map_or(Ok(()), |archive| archive::check_before_write(&self.dir, &archive))
+    }
+
+    /// The positions of each segment that has turned out to be of another log since the start, in that order. Whatever was made
+    /// from those entries is false too.
+    pub fn foreign(&self) -> Vec<Range<u64>> {
+        self.dir.catalog().lineage.set_aside().iter().map(|leaves| leaves.start + 1..leaves.end + 1).collect()
     }
 
     /// How far the log can be read.
@@ -58,9 +69,10 @@ impl Store {
                 break;
             }
         }
-        if entries.is_empty() {
+        if entries.is_empty() || reader.refutes(&entries)? {
             let limit = (range.end.0 - range.start.0) as usize;
-            entries = self.published(range.start, limit, max_bytes)?.map_or(entries, |proved| proved.entries);
+            entries =
+                self.published(range.start, limit, max_bytes)?.map_or(Vec::new(), |proved| proved.entries);
         }
         Ok(entries)
     }
@@ -70,7 +82,7 @@ impl Store {
         if len == Position(0) || len > self.written() {
             return Ok((len == Position(0)).then_some(Hash::ZERO));
         }
-        if let Some(root) = Reader::new(&self.dir).held_root(len.0)? {
+        if let Some(root) = Reader::new(&self.dir).unrefuted_root(len.0)? {
             return Ok(Some(root));
         }
         let before = self.published(len.next(), 1, 0)?.and_then(|it| Frontier::new(len.0, it.proof.before));

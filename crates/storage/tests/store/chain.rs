@@ -10,7 +10,12 @@ pub const BLOCKS: usize = 24;
 pub const CLIENTS: u32 = 3;
 const ACCOUNTS: u64 = 900;
 
-pub static CHAIN: LazyLock<Chain> = LazyLock::new(Chain::new);
+pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::new(genesis(), false));
+/// Another log of the same network, as retired keys could sign it. Each block has its requests in the opposite order.
+pub static RIVAL: LazyLock<Chain> = LazyLock::new(|| Chain::new(genesis(), true));
+/// The log of another network.
+pub static TRIAL: LazyLock<Chain> =
+    LazyLock::new(|| Chain::new(Genesis { name: "trial".into(), ..genesis() }, false));
 
 pub struct Chain {
     pub genesis: Genesis,
@@ -97,8 +102,7 @@ fn qc(committee: &Committee, commit: Commit) -> Qc {
 }
 
 impl Chain {
-    fn new() -> Self {
-        let genesis = genesis();
+    fn new(genesis: Genesis, is_reversed: bool) -> Self {
         let (checkpoint, mut ledger) = genesis.in_memory().unwrap();
         let (mut blocks, mut tips, mut entries) = (Vec::new(), vec![ledger.tip().clone()], Vec::new());
         let (committee, mut commit_proofs, mut sent) =
@@ -108,7 +112,10 @@ impl Chain {
             let fresh = height * 7 % 5 * 6;
             let numbers =
                 (sent..sent + fresh).flat_map(|n| [Some(n), (n % 11 == 3).then_some(n / 2)]).flatten();
-            let requests: Vec<_> = numbers.map(|n| transfer(checkpoint.network, n)).collect();
+            let mut requests: Vec<_> = numbers.map(|n| transfer(checkpoint.network, n)).collect();
+            if is_reversed {
+                requests.reverse();
+            }
             sent += fresh;
             let payload = Payload::new(&requests);
             let header = Header {

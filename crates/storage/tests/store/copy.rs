@@ -6,8 +6,8 @@ use std::sync::Arc;
 use epochal_ledger::{CHUNK_DEPTH, ChunkIndex, Effects, Ledger, PageIndex};
 use epochal_protocol::Epoch;
 use epochal_storage::{
-    Disk, EffectsMark, FaultyDisk, Lane, Options, StateSyncResult, StateSyncTask, StoreError, SyncBegun,
-    SyncProgress, SyncStart, Task, TaskResult, copy_data, verify_data,
+    Disk, EffectsMark, FaultyDisk, Lane, Options, StateSyncResult, StateSyncTask, Store, StoreError,
+    SyncBegun, SyncProgress, SyncStart, Task, TaskResult, copy_data, verify_data,
 };
 
 use crate::chain::{BLOCKS, CHAIN};
@@ -64,6 +64,13 @@ pub fn synced_past_blocks() -> FaultyDisk {
     node.run_to(OLD).unwrap();
     assert!(copy(&mut node, &server, &effects).unwrap());
     disk
+}
+
+/// A node that has copied the true state into a store, whatever that held.
+pub fn copied_into(store: Store) -> Node {
+    let (mut node, (server, effects)) = (Node { store, ..Node::open(&founded(0)).unwrap() }, server());
+    assert!(copy(&mut node, &server, &effects).unwrap());
+    node
 }
 
 /// Says that all chunks are in, and that the effects have been followed to this height.

@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use epochal_disaster::{Error, Plan, Report, SignedReport};
-use epochal_protocol::MemberId;
+use epochal_protocol::{CommitProof, MemberId, Qc};
 use epochal_sim::{Crash, FaultPhase, PROGRESS_LIMIT, Verdict, World, ms, seconds};
+use epochal_storage::{Committed, Lane, Task};
 
-use crate::disaster::{agree, carry_on, seven, stand_down};
+use crate::disaster::{agree, carry_on, open, seven, stand_down};
 
 /// The honest witnesses are barely a blocking set, so the recovery is blocked if the others cannot tell whom to leave out.
 #[test]
@@ -131,4 +132,23 @@ fn validators_that_run_on_through_a_recovery_commit_nothing_that_it_lacks() -> V
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn validators_that_run_on_through_a_recovery_commit_nothing_that_it_lacks_over_many_seeds() -> Verdict {
     rest_runs_on_for(16..500)
+}
+
+/// Whoever keeps the backups can write any head into one, and any certificate beside it. It cannot sign that.
+#[test]
+fn a_state_whose_certificate_the_committee_did_not_sign_gives_no_plan() -> Verdict {
+    let mut world = seven(0)?;
+    world.run_for(ms(500))?;
+    world.crash_everyone(Crash::Kill);
+    let reports = stand_down(&mut world, &[0, 1, 2]);
+    let (store, recovered) = open(&world, 0).expect("its disks work");
+    let Some(CommitProof::Commit(qc)) = recovered.last_commit else { panic!("it has committed a block") };
+    let mut forged = Qc::clone(&qc);
+    forged.vote_data.view = forged.vote_data.view.next();
+    let commit = Committed { executions: Vec::new(), commit_proof: Some(CommitProof::Commit(forged.into())) };
+    store.run::<u64>(Lane::Log, vec![Task::Commit(commit), Task::Sync], drop).expect("its disks work");
+    drop(store);
+    let refused = world.draft_plan(0, &reports);
+    assert!(matches!(refused, Err(Error::Uncertified)), "{refused:?}");
+    Ok(())
 }
