@@ -1,8 +1,8 @@
-//! Two gateways of one client that share a journal and no lock, one idempotency key, and one look-up of it.
+//! Two gateways of one client that share no lock, one idempotency key, and one look-up of it.
 //!
 //! A request that was signed may run at any time and any number of times, until a fence passes its block of sequences. So nothing
-//! here rests on a timer. Calls end at any point, gateways crash, a dead gateway's write to the journal may still land, and the store
-//! may go back to before it had the order.
+//! here rests on a timer. Callers hang up at any point, and their gateway notices that late. Gateways crash, a dead gateway's write to
+//! the journal may still land, and the store may go back to before it had the order. The two may also have a store each.
 //!
 //! The first gateway makes the look-up. Whichever has a key file may sign for the key book at any time, which opens the book. That
 //! covers the move from protocol version 3, and a sibling that has yet to notice it.
@@ -30,6 +30,14 @@ pub enum Flaw {
     LateSequence,
     /// It signs again for a call that has ended, though the journal lacks the order.
     SignsUnwanted,
+    /// It signs for a call whose end it has yet to notice, and does not ask the connection.
+    SignsUnheard,
+    /// It writes the row of such a call.
+    StoresUnheard,
+    /// It signs a row's order again, though the log has another store's look-up of the key.
+    DenialUnheeded,
+    /// It reads the log for such a look-up before it takes its sequence.
+    EarlyLog,
     /// A look-up ignores the journal.
     JournalUnread,
     /// It reads the journal only after its probe.
@@ -89,7 +97,12 @@ type Request = (u8, Option<u8>);
 struct Gateway {
     /// A bit for each block that this process has won.
     won: u8,
+    /// Whether it has a call whose end it has not noticed.
     has_call: bool,
+    /// Whether that call's caller is still there.
+    has_caller: bool,
+    /// Whether the log had the look-up's question when it last read that. Only [`Flaw::EarlyLog`] sets this.
+    saw_question: bool,
     /// Whether it knows the journal to have the order.
     is_journaled: bool,
     /// Whether it has signed the order, and so has it in memory.
@@ -136,6 +149,8 @@ pub struct State {
     /// A write of the row that is under way, and its gateway unless that has died.
     write: Option<Option<usize>>,
     look_up: LookUp,
+    /// If there are two stores: how many blocks were claimed before the look-up's question, and its position if it is a probe.
+    question: Option<(u8, Option<u8>)>,
     // Only the checks read the rest.
     uses: u8,
     is_promised: bool,
@@ -147,6 +162,8 @@ pub struct Gateways {
     pub budget: Budget,
     pub have_key_files: [bool; 2],
     pub looks_up: bool,
+    /// If not, only the second gateway takes the order, and the first cannot see its journal.
+    pub share_a_store: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -213,17 +230,26 @@ impl Gateways {
 
     fn call_steps(&self, state: &State, own: usize, step: Step) {
         let gateway = state.gateways[own];
+        if own == 0 && !self.share_a_store {
+            return;
+        }
         step(state.left.calls > 0 && !gateway.has_call, "gets the order", &|next| {
             (next.left.calls, next.gateways[own].has_call) = (next.left.calls - 1, true);
+            next.gateways[own].has_caller = true;
             next.is_excused |= state.look_up != LookUp::Unbegun;
         });
-        step(gateway.has_call, "answers 503", &|next| next.gateways[own].has_call = false);
+        let end =
+            |next: &mut State| (next.gateways[own].has_call, next.gateways[own].has_caller) = (false, false);
+        step(gateway.has_call, "answers 503, or notices the hang-up", &end);
         if self.looks_up {
+            step(gateway.has_caller, "has its caller hang up", &|next| next.gateways[own].has_caller = false);
+            let is_heard = gateway.has_caller || gateway.has_call && self.has(Flaw::StoresUnheard);
             let is_stored = gateway.is_journaled && (state.has_row || self.has(Flaw::Stale202));
-            let may_write = gateway.has_call && !is_stored && state.write.is_none();
+            let may_write = is_heard && !is_stored && state.write.is_none();
             step(may_write, "writes to the journal", &|next| next.write = Some(Some(own)));
             step(gateway.has_call && (is_stored || self.has(Flaw::Early202)), "answers 202", &|next| {
-                (next.gateways[own].has_call, next.is_promised) = (false, true);
+                end(next);
+                next.is_promised = true;
             });
             step(gateway.owes_update, "updates the row", &|next| {
                 (next.has_row, next.gateways[own].owes_update) = (true, false);
@@ -249,12 +275,15 @@ impl Gateways {
             let has_key = state.record.is_some() && !self.has(Flaw::SkipsGap);
             next.gateways[own].file = Some((state.position, has_key));
         });
-        let is_wanted =
-            gateway.has_call || gateway.is_journaled && (state.has_row || self.has(Flaw::RemembersRow));
+        step(self.has(Flaw::EarlyLog) && gateway.ready.is_none(), "reads the log", &|next| {
+            next.gateways[own].saw_question = state.question.is_some();
+        });
+        let is_heard = gateway.has_caller || gateway.has_call && self.has(Flaw::SignsUnheard);
+        let has_row = gateway.is_journaled && (state.has_row || self.has(Flaw::RemembersRow));
         let newest = gateway.won.checked_ilog2().map(|block| block as u8);
         let Some(block) = newest.or(self.has(Flaw::Unclaimed).then_some(state.claimed)) else { return };
         match gateway.ready {
-            None if state.left.signs > 0 && (is_wanted || gateway.has_signed) => {
+            None if state.left.signs > 0 && (gateway.has_call || has_row || gateway.has_signed) => {
                 let checked = gateway.file.filter(|&(_, has_key)| !has_key).map(|(through, _)| Some(through));
                 for checked in checked.into_iter().chain([None]) {
                     step(true, "takes a sequence, and looks the key up", &|next| {
@@ -265,6 +294,7 @@ impl Gateways {
             }
             None => {}
             Some((request, false)) => step(true, "sees whether the order is wanted", &|next| {
+                let is_wanted = is_heard || has_row && !self.finds_denial(state, gateway, request);
                 next.gateways[own].ready =
                     (is_wanted || self.has(Flaw::SignsUnwanted)).then_some((request, true));
             }),
@@ -279,6 +309,17 @@ impl Gateways {
         }
     }
 
+    /// Whether a gateway finds another store's question in the log. It may lag, and so reads only up to its claim and its position.
+    fn finds_denial(&self, state: &State, gateway: Gateway, (block, checked): Request) -> bool {
+        let is_read =
+            |(claimed, probe): (u8, Option<u8>)| block >= claimed || probe.is_some() && checked >= probe;
+        match self.flaw {
+            Some(Flaw::DenialUnheeded) => false,
+            Some(Flaw::EarlyLog) => gateway.saw_question,
+            _ => state.question.is_some_and(is_read),
+        }
+    }
+
     fn look_up_steps(&self, state: &State, step: Step) {
         let gateway = state.gateways[0];
         let is_free = !state.is_in_tree && !state.is_book_open;
@@ -286,24 +327,28 @@ impl Gateways {
         match state.look_up {
             LookUp::Unbegun => {
                 let is_empty = !state.has_row && (state.write.is_none() || self.has(Flaw::WriteUnawaited));
-                let passes = is_empty || self.has(Flaw::JournalUnread) || self.has(Flaw::JournalLast);
+                let passes = is_empty
+                    || !self.share_a_store
+                    || self.has(Flaw::JournalUnread)
+                    || self.has(Flaw::JournalLast);
                 let is_flying = gateway.has_signed || gateway.ready.is_some();
                 step(passes && !is_flying, "begins a look-up", &|next| {
                     next.look_up = LookUp::Begun(state.floor);
-                    next.is_excused = state.gateways.iter().any(|it| it.has_call);
+                    next.is_excused = state.gateways.iter().any(|it| it.has_caller);
                 });
             }
             LookUp::Begun(floor) => {
-                go(
-                    is_free,
-                    "asks the ledger",
-                    if self.has(Flaw::NoFence) { LookUp::Free } else { LookUp::Asked(floor) },
-                );
+                let question = |probe| (!self.share_a_store).then_some((state.claimed, probe));
+                step(is_free, "asks the ledger", &|next| {
+                    next.look_up = if self.has(Flaw::NoFence) { LookUp::Free } else { LookUp::Asked(floor) };
+                    next.question = question(None);
+                });
                 step(self.have_key_files[0] && !state.is_in_tree, "has a probe run", &|next| {
                     (next.is_book_open, next.position) = (true, state.position + 1);
                     next.stamps[0] =
                         if self.has(Flaw::ProbeOnlyAsks) { state.stamps[0] } else { next.position };
-                    next.look_up = LookUp::Probed(next.position);
+                    (next.look_up, next.question) =
+                        (LookUp::Probed(next.position), question(Some(next.position)));
                 });
             }
             LookUp::Asked(floor) => {

@@ -573,14 +573,26 @@ fn check_gateway(cases: &mut Cases) {
     let restore = Budget { claims: 2, crashes: 0, restores: 1, ..look_up };
     let restores = ("a store that goes back", restore, [false, true], true);
     let restored_book = ("the same with a key book", Budget { claims: 1, ..restore }, [true; 2], true);
-    let model =
-        |(_, budget, have_key_files, looks_up), flaw| Gateways { budget, have_key_files, looks_up, flaw };
+    let model = |(_, budget, have_key_files, looks_up), flaw| Gateways {
+        budget,
+        have_key_files,
+        looks_up,
+        share_a_store: true,
+        flaw,
+    };
+    for world in [tags, probes, a_move] {
+        let apart = |flaw| Gateways { share_a_store: false, ..model(world, flaw) };
+        cases.check(&format!("gateway, two stores and {}", world.0), apart(None), None);
+        for flaw in [DenialUnheeded, EarlyLog] {
+            cases.check(&format!("gateway/{flaw:?}, with {}", world.0), apart(Some(flaw)), Some(DENIED));
+        }
+    }
     for world in [tags, probes, a_move, files, restores, restored_book] {
         cases.check(&format!("gateway, {}", world.0), model(world, None), None);
     }
     for (world, failure, flaws) in [
         (tags, DENIED, &[Unclaimed, NoFence, AsksOnce, LateFloor, LateSequence, SignsUnwanted][..]),
-        (tags, DENIED, &[JournalUnread, JournalLast, WriteUnawaited]),
+        (tags, DENIED, &[JournalUnread, JournalLast, WriteUnawaited, SignsUnheard, StoresUnheard]),
         (tags, FORGOTTEN, &[Early202, EarlyDelete]),
         (restores, DENIED, &[RemembersRow, BlindUpdate]),
         (restores, FORGOTTEN, &[Stale202]),
