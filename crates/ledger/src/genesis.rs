@@ -258,7 +258,8 @@ impl Genesis {
             effects_hash: Hash::ZERO,
         };
         let network = NetworkId(Domain::NETWORK.digest(&(&self.name, ledger_head)).0);
-        let network = self.predecessor.map_or(network, |predecessor| network.succeeding(predecessor));
+        let network =
+            self.predecessor.map_or(network, |predecessor| network.succeeding(predecessor, self.version));
         Ok(registry.checkpoint(network, ledger_head, Hash::ZERO))
     }
 

@@ -13,6 +13,8 @@ byte_string! {
 
 /// Ends the id of a network that was founded from an export. A hash ends so once in 2^48.
 const FROM_EXPORT: &[u8] = b"export";
+/// Takes its place if the network began with this protocol version, or a later one.
+const AFRESH: (&[u8], u32) = (b"afresh", 5);
 
 impl NetworkId {
     /// Its first eight digits.
@@ -21,15 +23,22 @@ impl NetworkId {
     }
 
     /// Makes the hash of a genesis say which network's export that came from. So whoever trusts any checkpoint knows it too.
-    pub fn succeeding(mut self, predecessor: Self) -> Self {
-        let end = [&predecessor.prefix().0, FROM_EXPORT].concat();
+    pub fn succeeding(mut self, predecessor: Self, first_version: u32) -> Self {
+        let marker = if first_version >= AFRESH.1 { AFRESH.0 } else { FROM_EXPORT };
+        let end = [&predecessor.prefix().0, marker].concat();
         self.0[size_of::<Self>() - end.len()..].copy_from_slice(&end);
         self
     }
 
     /// The network from whose export this one was founded, if it was.
     pub fn predecessor(self) -> Option<NetworkPrefix> {
-        self.0.strip_suffix(FROM_EXPORT)?.last_chunk().copied().map(NetworkPrefix)
+        let start = self.0.strip_suffix(FROM_EXPORT).or(self.0.strip_suffix(AFRESH.0))?;
+        start.last_chunk().copied().map(NetworkPrefix)
+    }
+
+    /// Whether it was founded from an export, and its gateways have never given a line or a hold an id without its [prefix](Self::prefix).
+    pub fn names_itself_in_ids(self) -> bool {
+        self.0.ends_with(AFRESH.0)
     }
 }
 

@@ -150,8 +150,8 @@ mod tests {
     #[test]
     fn each_export_needs_a_store_of_its_own() {
         let first = NetworkId([1; 32]);
-        let second = NetworkId([2; 32]).succeeding(first);
-        let third = NetworkId([3; 32]).succeeding(second);
+        let second = NetworkId([2; 32]).succeeding(first, 4);
+        let third = NetworkId([3; 32]).succeeding(second, 5);
         for (network, known, missing) in [
             (first, &[][..], None),
             (second, &[], Some(first)),
