@@ -18,12 +18,14 @@ use crate::credentials::Pass;
 use crate::error::Error;
 use crate::gateway::Gateway;
 use crate::listener::Link;
+use crate::reading::Reading;
 
 pub struct Calls {
     pub gateway: Gateway,
     pub routes: Router,
     pub audit: Arc<Audit>,
     pub admission: Admission,
+    pub reading: Reading,
 }
 
 impl Calls {
@@ -95,11 +97,21 @@ impl Calls {
         let holder = Holder { pass: pass.clone(), link: link.clone() };
         let (response, reader) = match *request.method() {
             Method::POST => {
-                let route = |request: Request| self.route(request.map(|body| holder.vouch_for(body)));
+                let route = |request: Request| {
+                    link.wire
+                        .attend(request.version(), self.route(request.map(|body| holder.vouch_for(body))))
+                };
                 (admission.pass(gateway, &pass.caller, request, route).await?, None)
             }
             Method::DELETE => (self.route(request).await, None),
-            _ => (holder.while_valid(self.route(request)).await?, Some(holder)),
+            _ => {
+                let uri = request.uri().clone();
+                let read = self.reading.pass(pass.caller.id(), uri.path(), self.route(request));
+                (
+                    holder.while_valid(read).await?.inspect_err(|_| _ = gateway.metrics().shed.inc())?,
+                    Some(holder),
+                )
+            }
         };
         if response.body().size_hint().exact().is_some() {
             return Ok(response);

@@ -114,6 +114,11 @@ impl Drafter<'_> {
             novelty: if order.is_new { Novelty::Claimed } else { Novelty::Unclaimed },
             unless: shared.map(|key| place_of(self.caller.id(), key.as_bytes())),
             proves: if let Action::Return { payment, .. } = order.action { Some(payment) } else { None },
+            bic: if let Some(Payee::Bic(bic)) = order.action.payee() {
+                Some(bic.as_str().into())
+            } else {
+                None
+            },
         })
     }
 

@@ -30,6 +30,7 @@ use crate::events::pruning::Pruner;
 use crate::events::stream::Stream;
 use crate::events::{Cursor, Event, Events, Selection};
 use crate::import::Importer;
+use crate::json::ids::Ids;
 use crate::key_file;
 use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
 use crate::metrics::Metrics;
@@ -127,12 +128,12 @@ impl Gateway {
         tasks.spawn(async move { sealing.sealer.erase_old_keys().await });
         let signer = Signer::new(network, sender, key);
         let key_file = key_file::start(config, (&client, id), &store, &metrics, tasks)?;
-        let outbox = Outbox::start(store.clone(), client, signer, key_file, metrics.clone(), tasks).await?;
+        let outbox =
+            Outbox::start(store.clone(), ledger.clone(), signer, key_file, metrics.clone(), tasks).await?;
         let stream = Arc::new(Stream::new(store.clone(), ledger.clone()));
         let whole_bank = Caller::whole_bank(&callers.all, id);
         let (records, writer) = Records::new(store.clone());
         tasks.spawn(writer);
-        let client = ledger.client().clone();
         let importer = Importer::open(config, &callers, (&store, &records), outbox.clone(), client).await?;
         tasks.spawn(importer.run());
         if config.waived_through.is_some() {
@@ -337,6 +338,10 @@ impl Gateway {
 
     pub(crate) fn network(&self) -> NetworkId {
         self.ledger().client().network().id()
+    }
+
+    pub(crate) fn ids(&self) -> Ids {
+        Ids(self.network())
     }
 
     pub(crate) fn iso_settings(&self) -> &IsoSettings {

@@ -38,6 +38,19 @@ impl Gateway {
         call.answer(order, terms, standing).await
     }
 
+    /// The same under a key that takes no new order. It fails with the `flaw` unless the key has one already.
+    pub(crate) async fn repeat_only(
+        &self,
+        caller: &Caller,
+        key: &str,
+        order: &Order,
+        wait: Duration,
+        flaw: Error,
+    ) -> Result<Status, Error> {
+        let call = Call::new(self, caller, key, Instant::now() + wait)?;
+        call.answer(order, None, call.without_a_draft(flaw).await?).await
+    }
+
     /// What [`Self::submit`] gives for each, in the same order. With a key file, payments that have no details share requests.
     pub async fn submit_all(
         &self,
@@ -85,8 +98,7 @@ impl Gateway {
         }
         let call = Call::new(self, caller, key, Instant::now())?;
         match call.shown(&self.outbox().call_off(&call.key).await?.into()).await {
-            Err(Error::Ended(_)) if self.outbox().has_lost_keys().await? => Err(maybe_given_up()),
-            Err(Error::Ended(_)) => Ok(None),
+            Err(Error::Ended(_)) => call.check_was_never_paid().await.map(|()| None),
             status => status.map(Some),
         }
     }
@@ -136,14 +148,16 @@ impl Gateway {
 
     /// The same as [`Self::status`] for a key of the caller's own choice, which is not found only if it was never used.
     pub async fn look_up(&self, caller: &Caller, key: &str, wait: Duration) -> Result<Status, Error> {
-        match self.status(caller, key, wait).await? {
-            Some(status) => Ok(status),
-            None if self.outbox().has_lost_keys().await? => Err(maybe_given_up()),
-            None => Err(Error::NotFound(format!(
-                "the caller `{}` has no order with the key `{key}`",
-                caller.name()
-            ))),
-        }
+        let call = Call::new(self, caller, key, Instant::now() + wait)?;
+        let denial = match call.look_up(Certainty::Final).await {
+            Ok(Some(status)) => return Ok(status),
+            Ok(None) => {
+                Error::NotFound(format!("the caller `{}` has no order with the key `{key}`", caller.name()))
+            }
+            Err(ended @ Error::Ended(CALLED_OFF)) => ended,
+            Err(error) => return Err(error),
+        };
+        call.check_was_never_paid().await.and(Err(denial))
     }
 
     /// Gives the order that a key has, whoever asks, or else ends the key for good with a code. The first code stands.
@@ -169,10 +183,6 @@ impl Gateway {
     pub fn hindrance(&self) -> Option<String> {
         self.outbox().hindrance()
     }
-}
-
-fn maybe_given_up() -> Error {
-    Error::InDoubt("some keys were given up, and this may be one of them".into())
 }
 
 /// The results of up to so many futures, of which few ever wait. Only those are put on the heap.
@@ -236,7 +246,18 @@ impl<'a> Call<'a> {
             }
             _ => self.find(Certainty::Final).await?,
         };
+        if found.is_none() && !matches!(error, Error::Unavailable(_) | Error::Forbidden(_)) {
+            self.gateway.outbox().check_twins(&self.key).await?;
+        }
         found.ok_or(error)
+    }
+
+    /// The key's own tag shows that it has no order. This fails if it may have had one under a tag that is lost, or under another.
+    async fn check_was_never_paid(&self) -> Result<(), Error> {
+        if self.gateway.outbox().has_lost_keys().await? {
+            return Err(Error::InDoubt("some keys were given up, and this may be one of them".into()));
+        }
+        self.gateway.outbox().check_twins(&self.key).await
     }
 
     /// What to tell the caller of this order, if the key stands so.
@@ -250,6 +271,7 @@ impl<'a> Call<'a> {
         if let (None, Some(logged), Some(_)) = (signed.terms, signed.state.logged(), terms)
             && self.purpose(signed) == Some(Purpose::End(CALLED_OFF))
         {
+            Box::pin(self.check_was_never_paid()).await?;
             (signed.terms, signed.state) = (terms, State::CalledOff(logged));
         }
         match self.check_carries(&standing.signed, order).await {
@@ -315,7 +337,8 @@ impl<'a> Call<'a> {
                     };
                 let reference =
                     default_reference(self.gateway.outbox().sender(), self.caller.id(), self.name);
-                has_deadline && Box::pin(self.gateway.carries(signed, order, reference)).await?
+                let is_shared = self.name.starts_with(SHARED);
+                has_deadline && Box::pin(self.gateway.carries(signed, order, reference, is_shared)).await?
             }
         };
         if is_same { Ok(()) } else { Err(Error::KeyReused) }

@@ -31,16 +31,27 @@ pub(crate) fn is_missing(error: &epochal_client::Error) -> bool {
     matches!(error, epochal_client::Error::Unknown { code: Some(Code::HistoryMissing), .. })
 }
 
-/// The receipt for a sequence that is used or voided, unless the endpoints say that they lack its entry.
+/// Fails unless the ledger proves that some entry after this position is waived. Without that, an endpoint that lacks the entry of a
+/// sequence is only rebuilding or lying, and the entry will be found.
+pub(crate) async fn demand_a_waiver(client: &Client, id: RequestId, after: Position) -> Result<(), Error> {
+    match client.waived(TIMEOUT).await?.iter().any(|range| range.end > after.next()) {
+        true => Ok(()),
+        false => Err(not_given(id)),
+    }
+}
+
+fn not_given(id: RequestId) -> Error {
+    Error::Unavailable(format!("no validator has given the entry of sequence {}", id.sequence))
+}
+
+/// The receipt for a sequence that is used or voided, unless the endpoints say that they lack its entry and it may be waived.
 pub(crate) async fn receipt_unless_missing(
     client: &Client,
     id: RequestId,
 ) -> Result<Option<VerifiedReceipt>, Error> {
-    let not_given =
-        || Error::Unavailable(format!("no validator has given the entry of sequence {}", id.sequence));
     match client.receipt(id, RECEIPT_TIMEOUT).await {
-        Err(error) if is_missing(&error) => Ok(None),
-        answer => answer?.map(Some).ok_or_else(not_given),
+        Err(error) if is_missing(&error) => demand_a_waiver(client, id, Position(0)).await.map(|()| None),
+        answer => answer?.map(Some).ok_or_else(|| not_given(id)),
     }
 }
 
@@ -266,10 +277,19 @@ impl Ledger {
         Ok(banks)
     }
 
-    /// Whether an order to this BIC, in its long form, can ever have been for an account.
+    /// Whether an order to this BIC can ever have been for an account.
     pub(crate) async fn may_have_reached(&self, bic: &str, account: AccountId) -> Result<bool, Error> {
+        let (Some(bic), Some(_)) = (long_bic(bic), self.account(account).await?) else { return Ok(false) };
         let bank = self.bank_of(account).await?;
-        Ok(self.directory_through(self.client.seen()).await?.may_have_reached(bic, bank, account))
+        Ok(self.directory_through(self.client.seen()).await?.may_have_reached(&bic, bank, account))
+    }
+
+    /// Whether an account's bank lists it as one at which it is paid.
+    pub(crate) async fn is_settlement_account(&self, account: AccountId) -> Result<bool, Error> {
+        let (bank, directory) = (self.bank_of(account).await?, self.directory().await?);
+        Ok(directory
+            .member(bank)
+            .is_some_and(|listing| listing.accounts.iter().any(|it| it.account == account)))
     }
 
     /// Looks something up in the directory. Only a fresh copy can make that fail.

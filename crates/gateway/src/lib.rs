@@ -16,9 +16,10 @@
 //! | `gateway`, `intake` | the core that every interface calls |
 //! | `json`, `iso`, `page`, `webhooks`, `description` | the interfaces, and what OpenAPI says of them |
 //! | `server`, `listener`, `calls`, `tls`, `health` | the ports |
+//! | `presence` | whether the caller of a call has hung up |
 //! | `credentials`, `reload`, `audit` | who may call, changing that while the gateway runs, and the trail of calls |
 //! | `calendar`, `scheme` | business days and their closing balances, the directory, signing off, and the metrics of outcomes |
-//! | `admission` | which calls are refused in an overload |
+//! | `admission`, `reading` | which orders and which reads are refused in an overload |
 //! | [`shared`] | what the follower uses too |
 
 #![warn(missing_docs)]
@@ -56,6 +57,8 @@ mod outbox;
 mod owners;
 mod page;
 mod past;
+mod presence;
+mod reading;
 mod reload;
 mod scheme;
 mod server;

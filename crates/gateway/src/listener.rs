@@ -38,6 +38,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tower::ServiceExt;
 
+use crate::presence::{Socket, Wire};
 use crate::tls::{Peer, Tls};
 
 /// A connection with no request is closed after this. It is longer than most clients and load balancers keep one.
@@ -72,6 +73,7 @@ pub struct Link {
     port: Arc<Listener>,
     /// The other end's address.
     pub from: IpAddr,
+    pub wire: Wire,
     peer: Option<Peer>,
     visitor: Arc<Visitor>,
     is_placed: Authenticated,
@@ -142,9 +144,11 @@ impl Listener {
     ) {
         _ = listen::tune(&socket, limits::CLIENT_KEEPALIVE);
         let (acceptor, visitor) = (self.tls.as_ref().map(|tls| tls.acceptor()), Visitor::new(from));
+        let socket = Socket::new(socket);
         let mut link = Link {
             port: self,
             from,
+            wire: socket.wire(),
             peer: None,
             visitor,
             is_placed,

@@ -4,7 +4,6 @@ use epochal_protocol::{AccountId, Currency, Details, Operation, Reference, Trans
 
 use crate::error::Error;
 use crate::gateway::Gateway;
-use crate::ledger::long_bic;
 use crate::order::{Action, Kind, Money, Order, Payee};
 use crate::signed::{Signed, answer_of, transfer_of};
 use crate::treasury::{ISSUER, terms_in};
@@ -41,11 +40,14 @@ impl Gateway {
     }
 
     /// Whether the request does what the order asks, whatever its deadline. An order that names no reference has `default`.
+    ///
+    /// The log has a payee's account, and not how the order named it. That leaves no doubt if the details `name_the_payee`.
     pub(crate) async fn carries(
         &self,
         signed: &Signed,
         order: &Order,
         default: Reference,
+        name_the_payee: bool,
     ) -> Result<bool, Error> {
         let ((_, transfer, currency), request) = (self.terms_of(signed).await?, &signed.request);
         let paid = Money { minor_units: transfer.amount, currency };
@@ -90,6 +92,21 @@ impl Gateway {
         if !does_the_same || reason != order.reason || sealed.is_some() != order.details.is_some() {
             return Ok(false);
         }
+        if let Some(Payee::Bic(bic)) = order.action.payee().filter(|_| !name_the_payee) {
+            match self.ledger().account_at(bic, currency).await {
+                Ok(account) if account == transfer.to => {}
+                // No new order could name that BIC, and the bank that had it is paid at that account.
+                Err(Error::Invalid(_)) if self.ledger().is_settlement_account(transfer.to).await? => {}
+                Ok(_) | Err(Error::Invalid(_)) => {
+                    return Err(Error::InDoubt(format!(
+                        "this was not sent, since the key has the order {}, which differs at most in its payee. {bic} is not paid at \
+                         that account now, and the log does not show whether it was then. Get that order from /v1/orders",
+                        signed.describe()
+                    )));
+                }
+                Err(error) => return Err(error),
+            }
+        }
         let Some(details) = &order.details else { return Ok(true) };
         let closed = |why| {
             Error::InDoubt(format!(
@@ -100,18 +117,11 @@ impl Gateway {
         Ok(self.open(request).map_err(closed)? == *details)
     }
 
-    /// The directory forgets settlement accounts, but no BIC. So a BIC stands for any account of a bank that ever had it.
+    /// The directory forgets settlement accounts, but no BIC. So a BIC may have stood for any account of a bank that ever had it.
     async fn may_be(&self, payee: &Payee, account: AccountId) -> Result<bool, Error> {
-        let bic = match payee {
-            Payee::Account(named) => return Ok(*named == account),
-            Payee::Bic(bic) => long_bic(bic),
-        };
-        let ledger = self.ledger();
-        match bic {
-            Some(bic) if ledger.account(account).await?.is_some() => {
-                ledger.may_have_reached(&bic, account).await
-            }
-            _ => Ok(false),
+        match payee {
+            Payee::Account(named) => Ok(*named == account),
+            Payee::Bic(bic) => self.ledger().may_have_reached(bic, account).await,
         }
     }
 }

@@ -44,6 +44,21 @@ pub enum Action {
     Treasury(Treasury),
 }
 
+impl Action {
+    /// Whom it addresses, if its caller names them.
+    pub(crate) fn payee(&self) -> Option<&Payee> {
+        match self {
+            Self::Pay { to, .. }
+            | Self::Hold { to, .. }
+            | Self::Message { to, .. }
+            | Self::Treasury(
+                Treasury::Queue { to, .. } | Treasury::Issue { to, .. } | Treasury::Approve { to, .. },
+            ) => Some(to),
+            _ => None,
+        }
+    }
+}
+
 /// What a treasury's order does.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 #[allow(missing_docs, reason = "the fields are those of the ledger's operations")]

@@ -31,6 +31,10 @@ pub enum Mark {
     OwnEndings,
     /// This place in the roll of callers is taken.
     Caller(u32),
+    /// This place has this id.
+    Named(u32, String),
+    /// The id at this place has the bit with this number set.
+    Bit(u32, u16),
 }
 
 impl Mark {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use axum::Router;
+use axum::http::Uri;
 use epochal_client::Client;
 use epochal_serving::listen::Port;
 use epochal_serving::reload::Prompts;
@@ -21,6 +22,7 @@ use crate::error::Error;
 use crate::gateway::{Gateway, Identity};
 use crate::health::{self, Parts, Watched};
 use crate::listener::{Listener, claim_descriptors, serve_admin};
+use crate::reading::Reading;
 use crate::reload::Reloader;
 use crate::tls::Tls;
 
@@ -62,8 +64,13 @@ impl Server {
         let reloader = (Reloader::start(gateway.clone(), tls.clone(), config).await?, prompts);
 
         let routes = routes().with_state(gateway.clone()).merge(health::probes(&watched));
-        let calls =
-            Calls { gateway: gateway.clone(), routes, audit: audit.clone(), admission: Admission::default() };
+        let calls = Calls {
+            gateway: gateway.clone(),
+            routes,
+            audit: audit.clone(),
+            admission: Admission::default(),
+            reading: Reading::default(),
+        };
         let (places, scheme) =
             (Listener::new(tls.clone(), most), if tls.is_some() { "https" } else { "http" });
         _ = watched.set(Parts { gateway: gateway.clone(), tls, audit, listener: places.clone() });
@@ -92,7 +99,7 @@ impl Server {
         finishing.spawn(places.serve(listener, async move { stopping.stopping().await }, respond));
         let result = tokio::select! {
             () = stop => Ok(()),
-            why = gateway.store().failure() => Err(anyhow!("cannot write to the store, so start the gateway again once its disk works: {why}")),
+            why = gateway.store().failure() => Err(anyhow!("cannot use the store, so start the gateway again once its disk works: {why}")),
             ended = tasks.join_next() => Err(anyhow!("one of the gateway's tasks has ended: {ended:?}")),
         };
         gateway.stop();
@@ -105,7 +112,13 @@ impl Server {
 }
 
 fn routes() -> Router<Gateway> {
-    let unknown = async || Error::NotFound("there is no such path; /openapi.json lists them".into());
+    // Below `/v1/orders`, a 404 would say that a key has no order.
+    let unknown = async |uri: Uri| match uri.path().starts_with("/v1/orders") {
+        true => Error::Invalid(
+            "give the key after `/v1/orders/`, percent-encoded, with `%2F` for each slash".into(),
+        ),
+        false => Error::NotFound("there is no such path; /openapi.json lists them".into()),
+    };
     let interfaces = crate::json::routes().merge(crate::iso::routes()).merge(crate::page::routes());
     interfaces.merge(crate::description::routes()).fallback(unknown)
 }

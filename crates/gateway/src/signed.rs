@@ -53,6 +53,8 @@ pub struct Draft {
     pub unless: Option<Key>,
     /// The payment whose proof the ledger needs first.
     pub proves: Option<PaymentId>,
+    /// The BIC by which the order named its payee.
+    pub bic: Option<Box<str>>,
 }
 
 /// Whether an order may repeat that of a caller that has left.
@@ -69,7 +71,15 @@ pub enum Novelty {
 impl Draft {
     /// One that carries no caller's order.
     pub fn plain(operation: Operation, trailer: Option<Trailer>) -> Self {
-        Self { terms: None, operation, trailer, novelty: Novelty::Known, unless: None, proves: None }
+        Self {
+            terms: None,
+            operation,
+            trailer,
+            novelty: Novelty::Known,
+            unless: None,
+            proves: None,
+            bic: None,
+        }
     }
 
     /// Whether two drafts under one key are for the same order, or both end the key.
@@ -152,6 +162,11 @@ impl Signed {
     /// Whether its request can be sent as it is.
     pub fn is_signed(&self) -> bool {
         !self.request.bytes().ends_with(&Signature::ZERO.0)
+    }
+
+    /// Whether it is an order that was carried out, or is pending.
+    pub fn may_be_carried_out(&self) -> bool {
+        matches!(self.state, State::Pending | State::Done(_)) && self.request.operation() != Operation::Void
     }
 
     /// What signs its order once more.

@@ -36,7 +36,33 @@ const DEADLINE_BITS: u32 = 32 + OWNER_BITS;
 /// The nonce of a fence whose signer shows the key of each order.
 const FENCE_NONCE: Half = *b"gateway2";
 
+/// The deadlines of questions begin at these. All are before the year 2006.
+const CURIOUS: u64 = 1 << 48;
+const NAMED: u64 = 1 << 49;
+const QUESTIONS_PER_NAME: u64 = 1 << 26;
+
 type Half = [u8; 8];
+
+/// Tells one store of a client from another. It has 23 bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreName(u32);
+
+impl StoreName {
+    pub fn of(identity: &impl BorshSerialize) -> Self {
+        Self(u32::from_be_bytes(digest(identity)) % (NAMED / QUESTIONS_PER_NAME) as u32)
+    }
+}
+
+/// What a question says of its gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asker {
+    /// It is of release 0.4.0, which did not say.
+    Unknown,
+    /// It will deny no key.
+    Curious,
+    /// It has this store.
+    Store(StoreName),
+}
 
 /// What a request does with its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,8 +96,28 @@ impl Trailer {
     }
 
     /// That of a void which only asks whether a tag is used, since it is late. No two are alike, so none gets an earlier one's receipt.
-    pub fn asking(tag: KeyTag) -> Self {
-        Self { deadline: Time(random() >> 16), tag }
+    ///
+    /// A claim, and a question whose answer may deny a key, name their gateway's store. The deadline's top bits say which it is.
+    pub fn asking(tag: KeyTag, store: Option<StoreName>) -> Self {
+        let deadline = match store {
+            None => CURIOUS + random() % CURIOUS,
+            Some(StoreName(name)) => {
+                NAMED + u64::from(name) * QUESTIONS_PER_NAME + random() % QUESTIONS_PER_NAME
+            }
+        };
+        Self { deadline: Time(deadline), tag }
+    }
+
+    /// Who asks, if a void with this trailer is a question.
+    pub fn asker(self) -> Option<Asker> {
+        match self.deadline.0 {
+            ..CURIOUS => Some(Asker::Unknown),
+            CURIOUS..NAMED => Some(Asker::Curious),
+            named if named < 2 * NAMED => {
+                Some(Asker::Store(StoreName(((named - NAMED) / QUESTIONS_PER_NAME) as u32)))
+            }
+            _ => None,
+        }
     }
 
     /// What a request of release 486dc0ef shows of its key's tag: the whole of it, the [short](Tag::short) one, or either.
@@ -318,6 +364,20 @@ mod tests {
             assert!(differs("", &format!("{SHARED}{start}1")) && !differs("a", &format!("{start}1")));
         }
         assert!(!differs("", "\0iso20022/pay/1"));
+    }
+
+    #[test]
+    fn a_question_is_long_past_and_says_which_store_may_deny_its_key() {
+        for name in (0..1000).map(|nth: u32| StoreName::of(&nth)) {
+            let [named, curious] = [Some(name), None].map(|store| Trailer::asking(KeyTag::ZERO, store));
+            assert_eq!([named.asker(), curious.asker()], [Some(Asker::Store(name)), Some(Asker::Curious)]);
+            assert!(named.deadline < Time(1_136_073_600_000_000));
+        }
+        assert_eq!(
+            Trailer { deadline: Time(u64::MAX >> 16), tag: KeyTag::ZERO }.asker(),
+            Some(Asker::Unknown)
+        );
+        assert_eq!(TAGS.of("a", "k").trailer(Purpose::End(CALLED_OFF)).asker(), None);
     }
 
     /// Ledgers hold tags for good, so a change here would free every key.

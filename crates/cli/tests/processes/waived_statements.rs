@@ -35,6 +35,16 @@ pub fn after_losing_some_of(lines: [&str; 3], segments: usize, taken: Option<&st
 
 /// The same, where `work` is given the number of each of the three segments that it fills, and those in `lost` are lost.
 pub fn after_losing_work(work: impl Fn(&Cluster, usize), lost: Range<usize>, taken: Option<&str>) -> Cluster {
+    let mut cluster = lacking_work(work, lost, taken);
+    let gap = eventually("it shows its gap", || cluster.status(0).history_gap);
+    cluster.close_epoch();
+    assert_eq!(cluster.resolve(&format!("waive-history {} {}", gap.start.0.max(1), gap.end.0 - 1)), "done");
+    cluster.await_role(0, Role::Voting);
+    cluster
+}
+
+/// The same before the waiver.
+pub fn lacking_work(work: impl Fn(&Cluster, usize), lost: Range<usize>, taken: Option<&str>) -> Cluster {
     let mut cluster = Cluster::found(&[1000], "");
     let statements = Some(Statements { genesis: "../genesis.json".into(), accounts_csv: None });
     let home = cluster.home(0);
@@ -59,10 +69,6 @@ pub fn after_losing_work(work: impl Fn(&Cluster, usize), lost: Range<usize>, tak
     taken.inspect(|taken| cluster.copy_folder(taken, "node-0/statements"));
     cluster.start(0);
     cluster.await_role(0, Role::Rebuilding);
-    let gap = eventually("it shows its gap", || cluster.status(0).history_gap);
-    cluster.close_epoch();
-    assert_eq!(cluster.resolve(&format!("waive-history {} {}", gap.start.0.max(1), gap.end.0 - 1)), "done");
-    cluster.await_role(0, Role::Voting);
     cluster
 }
 

@@ -191,7 +191,7 @@ impl Importer {
             record.former_stores.extend(self.former_stores.iter().map(|(name, _)| name));
         }
         let roster = self.roster.borrow_and_update().clone();
-        roll::complete(&outbox, &self.client, &mut record.roll, &roster.owners).await?;
+        roll::complete(&outbox, &self.client, &mut record.roll, &roster.owners, &mut record.marks).await?;
         if stored.as_ref() != Some(&record) {
             self.records.put(&[], codec::encode(&record)).await?;
         }
@@ -202,13 +202,14 @@ impl Importer {
     /// Opens the gate, and puts the callers that are added later on the roll. Orders go on meanwhile.
     async fn follow_roster(&mut self, mut past: Past) {
         loop {
-            let (marks, has_old_orders) = (past.marks.clone(), past.has_old_orders);
+            let (mut marks, has_old_orders) = (past.marks.clone(), past.has_old_orders);
             self.outbox.gate.stage.send_replace(Stage::Done(Arc::new(past)));
             _ = self.roster.changed().await;
             let roster = self.roster.borrow_and_update().clone();
             while roster.owners.iter().any(|id| !self.roll.iter().flatten().any(|known| known == id))
                 && let Err(error) =
-                    roll::complete(&self.outbox, &self.client, &mut self.roll, &roster.owners).await
+                    roll::complete(&self.outbox, &self.client, &mut self.roll, &roster.owners, &mut marks)
+                        .await
             {
                 tracing::warn!("cannot put a new caller on the roll yet: {}", error.into_reason());
                 sleep(RETRY_GAP).await;

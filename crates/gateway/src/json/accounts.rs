@@ -254,8 +254,9 @@ pub async fn get_statement(
         }),
         lines: Vec::new(),
     };
+    let ids = gateway.ids();
     let view = move |line: epochal_protocol::Line| Line {
-        movement: Movement::new(&line.movement, (line.position, line.time), id, &currency),
+        movement: Movement::new(&line.movement, (line.position, line.time), id, &currency, ids),
         balance: currency.format(line.balance.into()),
     };
     let pages = lines_of(period).map_ok(move |lines| stream::iter(lines).map(view).chunks(MAX_PAGE).map(Ok));
@@ -279,9 +280,7 @@ pub async fn get_receipt(
     caller: Caller,
     Named((account, id)): Named<(String, String)>,
 ) -> Result<Json<Receipt>, Error> {
-    let (account, id) = (
-        field("account", &account, AccountId::parse)?,
-        field("id", &id, |id| gateway.delivery_ids().line_in(id))?,
-    );
+    let (account, (id, flaw)) = (field("account", &account, AccountId::parse)?, gateway.ids().line(&id)?);
+    flaw.map_or(Ok(()), Err)?;
     Ok(Json(Receipt { receipt: views::receipt(&gateway.receipt_at(&caller, account, id.position).await?) }))
 }

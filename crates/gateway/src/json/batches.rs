@@ -12,11 +12,12 @@ use utoipa::{IntoParams, ToSchema};
 use crate::audit::Subject;
 use crate::caller::Caller;
 use crate::error::Error;
-use crate::gateway::{Gateway, SHARED};
+use crate::gateway::Gateway;
 use crate::http::Problem;
 use crate::intake::mostly_ready;
 use crate::json::input::{self, Options};
-use crate::json::orders::{Answer, DEFAULT_WAIT_SECONDS, NewPayment, Order, check_is_bare};
+use crate::json::keys::IdempotencyKey;
+use crate::json::orders::{Answer, DEFAULT_WAIT_SECONDS, NewPayment, Order};
 use crate::order::Grouping;
 
 const MAX_PAYMENTS: usize = 10_000;
@@ -81,15 +82,6 @@ pub struct BatchOptions {
     mixed: Option<bool>,
 }
 
-/// The keys that a header can hold. Any other could not be repeated in a single call, or would be one of the gateway's own.
-fn check_key(key: &str) -> Result<(), Error> {
-    const _: () = assert!(SHARED < ' ');
-    match key.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
-        true => check_is_bare(key),
-        false => Err(Error::Invalid("key: it takes printable characters of ASCII".into())),
-    }
-}
-
 /// Make many payments
 ///
 /// A 200 says only that the batch was read. Each payment has its own status.
@@ -109,8 +101,7 @@ pub async fn pay_all(
     }
     subject.set_batch(payments.iter().map(|it| &*it.key));
     let read = async |KeyedPayment { key, payment }| {
-        check_key(&key)?;
-        Ok::<_, Error>((key, payment.into_order(&gateway).await?))
+        Ok::<_, Error>((IdempotencyKey::as_it_stands(key).sound()?, payment.into_order(&gateway).await?))
     };
     let (mut orders, mut flaws) = (Vec::with_capacity(payments.len()), Vec::with_capacity(payments.len()));
     for order in mostly_ready(payments.len(), payments.into_iter().map(read)).await {

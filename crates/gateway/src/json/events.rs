@@ -74,7 +74,13 @@ impl Event {
         Ok(Self {
             cursor: event.cursor.shown(gateway.network()),
             account: event.account.printed(),
-            movement: Movement::new(&event.movement, (event.position, event.time), event.account, &currency),
+            movement: Movement::new(
+                &event.movement,
+                (event.position, event.time),
+                event.account,
+                &currency,
+                gateway.ids(),
+            ),
             expires: event.placed.map(|hold| views::time(hold.expires)),
             is_exchange: event.placed.map(|hold| hold.counter.is_some()),
             reason: event.reason.clone(),

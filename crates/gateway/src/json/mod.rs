@@ -3,7 +3,9 @@
 pub mod accounts;
 mod batches;
 pub mod events;
+pub mod ids;
 pub mod input;
+mod keys;
 mod orders;
 mod routes;
 mod treasury;

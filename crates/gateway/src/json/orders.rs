@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use epochal_input::{parse_reference, parse_time};
-use epochal_protocol::{AccountId, HoldId, PaymentId, Refusal, UNTIL_DEADLINE};
+use epochal_protocol::{AccountId, PaymentId, Refusal, UNTIL_DEADLINE};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, IntoResponses, ToSchema};
 
@@ -16,7 +16,9 @@ use crate::caller::Caller;
 use crate::error::Error;
 use crate::gateway::Gateway;
 use crate::http::Problem;
-use crate::json::input::{self, Body, Named, Options, field, number, optional};
+use crate::json::ids::Read;
+use crate::json::input::{self, Body, Named, Options, field, optional};
+use crate::json::keys::IdempotencyKey;
 use crate::json::views;
 use crate::ledger::long_bic;
 use crate::order::{self, Action, Kind, Payee, Status};
@@ -222,7 +224,7 @@ impl Answer {
             currency: currency.to_string(),
             reference: views::reference(transfer.reference),
             id: None,
-            hold: hold.map(|(id, _)| id.to_string()),
+            hold: hold.map(|(id, _)| gateway.ids().show(id)),
             expires: hold.map(|(_, expires)| views::time(expires)),
             refusal: None,
             message,
@@ -238,7 +240,7 @@ impl Answer {
                 Self::Pending(order(OrderStatus::Pending, Some(format!("{message}{cause}"))))
             }
             Done(logged) => {
-                let id = Some(PaymentId { position: logged.position, index }.to_string());
+                let id = Some(gateway.ids().show(PaymentId { position: logged.position, index }));
                 Self::Done(Order { id, ..order(OrderStatus::Done, None) })
             }
             Refused(_, why) => Self::Failed(Order {
@@ -273,7 +275,8 @@ impl Patience {
 
 #[derive(IntoParams)]
 #[into_params(names("Idempotency-Key"), parameter_in = Header)]
-pub struct IdempotencyKey(
+#[expect(dead_code, reason = "it only describes the header")]
+pub struct KeyHeader(
     /// Your own name for this order, in 1 to 255 characters of ASCII. However often you repeat the call, the order is carried out once.
     String,
 );
@@ -298,26 +301,25 @@ impl FromRequestParts<Gateway> for Call {
                 "send one header `Idempotency-Key`, with your own name for this order, in ASCII".into(),
             ));
         };
-        Ok(Self { gateway: gateway.clone(), caller, key: IdempotencyKey(unquoted(key).into()), patience })
+        Ok(Self { gateway: gateway.clone(), caller, key: IdempotencyKey::in_header(key), patience })
     }
 }
 
-/// The IETF's draft puts a header's key in quotes, and most payment APIs do not.
-fn unquoted(key: &str) -> &str {
-    key.strip_prefix('"').and_then(|key| key.strip_suffix('"')).unwrap_or(key)
-}
-
-/// Fails if the same text in a header would be another key. Nothing shows which of the two the caller means.
-pub fn check_is_bare(key: &str) -> Result<(), Error> {
-    let flaw = "key: a header drops the spaces and quotes around a key, so give it without them";
-    if unquoted(key.trim_ascii()) == key { Ok(()) } else { Err(Error::Invalid(flaw.into())) }
-}
-
 impl Call {
+    /// What the path's id names. If that may be an earlier network's, the call can only repeat an order that its key has.
+    pub fn about<T>(&mut self, (id, flaw): Read<T>) -> T {
+        self.key.flaw = flaw.or(self.key.flaw.take());
+        id
+    }
+
     pub async fn submit(self, order: order::Order) -> Result<Answer, Error> {
         let order = order::Order { is_new: self.patience.new == Some(true), ..order };
         let (wait, wants_receipt) = self.patience.read()?;
-        let status = self.gateway.submit(&self.caller, &self.key.0, &order, wait).await?;
+        let (gateway, IdempotencyKey { text, flaw }) = (&self.gateway, self.key);
+        let status = match flaw {
+            None => gateway.submit(&self.caller, &text, &order, wait).await?,
+            Some(flaw) => Box::pin(gateway.repeat_only(&self.caller, &text, &order, wait, flaw)).await?,
+        };
         Answer::new(&self.gateway, status, wants_receipt).await
     }
 }
@@ -343,7 +345,7 @@ impl NewPayment {
 }
 
 /// Pay
-#[utoipa::path(post, path = "/v1/payments", tag = "orders", params(IdempotencyKey, Patience), request_body = NewPayment,
+#[utoipa::path(post, path = "/v1/payments", tag = "orders", params(KeyHeader, Patience), request_body = NewPayment,
     responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn pay(call: Call, Body(body): Body<NewPayment>) -> Result<Answer, Error> {
     let order = body.into_order(&call.gateway).await?;
@@ -351,7 +353,7 @@ pub async fn pay(call: Call, Body(body): Body<NewPayment>) -> Result<Answer, Err
 }
 
 /// Set money aside for a payee, who may accept or reject it
-#[utoipa::path(post, path = "/v1/holds", tag = "orders", params(IdempotencyKey, Patience), request_body = NewHold,
+#[utoipa::path(post, path = "/v1/holds", tag = "orders", params(KeyHeader, Patience), request_body = NewHold,
     responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn hold(call: Call, Body(body): Body<NewHold>) -> Result<Answer, Error> {
     let (seconds, deadline) = match (body.seconds, &body.expires, &body.deadline) {
@@ -377,36 +379,36 @@ pub async fn hold(call: Call, Body(body): Body<NewHold>) -> Result<Answer, Error
 }
 
 /// Settle an incoming hold
-#[utoipa::path(post, path = "/v1/holds/{hold}/accept", tag = "orders", params(("hold" = String, Path), IdempotencyKey, Patience),
+#[utoipa::path(post, path = "/v1/holds/{hold}/accept", tag = "orders", params(("hold" = String, Path), KeyHeader, Patience),
     request_body = Reply, responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn accept(
-    call: Call,
+    mut call: Call,
     Named(id): Named,
     Body(Reply { reason, details }): Body<Reply>,
 ) -> Result<Answer, Error> {
-    let action = Action::Accept { hold: HoldId(field("hold", &id, number)?) };
+    let action = Action::Accept { hold: call.about(call.gateway.ids().hold(&id)?) };
     call.submit(order::Order { reason, details: details.map(Vec::from), ..action.into() }).await
 }
 
 /// Give an incoming hold back to its payer
-#[utoipa::path(post, path = "/v1/holds/{hold}/reject", tag = "orders", params(("hold" = String, Path), IdempotencyKey, Patience),
+#[utoipa::path(post, path = "/v1/holds/{hold}/reject", tag = "orders", params(("hold" = String, Path), KeyHeader, Patience),
     request_body = Reply, responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn reject(
-    call: Call,
+    mut call: Call,
     Named(id): Named,
     Body(Reply { reason, details }): Body<Reply>,
 ) -> Result<Answer, Error> {
-    let action = Action::Reject { hold: HoldId(field("hold", &id, number)?) };
+    let action = Action::Reject { hold: call.about(call.gateway.ids().hold(&id)?) };
     call.submit(order::Order { reason, details: details.map(Vec::from), ..action.into() }).await
 }
 
 /// Pay back an incoming payment, in whole or in part
 ///
 /// The id of a payment that began as a hold is that of its acceptance. The ledger refuses returns that add up to more than the payment.
-#[utoipa::path(post, path = "/v1/payments/{id}/return", tag = "orders", params(("id" = String, Path), IdempotencyKey, Patience),
+#[utoipa::path(post, path = "/v1/payments/{id}/return", tag = "orders", params(("id" = String, Path), KeyHeader, Patience),
     request_body = NewReturn, responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn return_payment(
-    call: Call,
+    mut call: Call,
     Named(id): Named,
     Body(body): Body<NewReturn>,
 ) -> Result<Answer, Error> {
@@ -415,14 +417,13 @@ pub async fn return_payment(
         (None, None) => None,
         _ => return Err(Error::Invalid("give both `amount` and `currency`, or neither".into())),
     };
-    let action =
-        Action::Return { payment: field("id", &id, |id| call.gateway.delivery_ids().line_in(id))?, money };
+    let action = Action::Return { payment: call.about(call.gateway.ids().line(&id)?), money };
     call.submit(order::Order { reason: body.reason, details: body.details.map(Vec::from), ..action.into() })
         .await
 }
 
 /// Send a message that moves no money, such as a recall
-#[utoipa::path(post, path = "/v1/messages", tag = "orders", params(IdempotencyKey, Patience), request_body = NewMessage,
+#[utoipa::path(post, path = "/v1/messages", tag = "orders", params(KeyHeader, Patience), request_body = NewMessage,
     responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn send_message(call: Call, Body(body): Body<NewMessage>) -> Result<Answer, Error> {
     let action = Action::Message {
@@ -436,7 +437,7 @@ pub async fn send_message(call: Call, Body(body): Body<NewMessage>) -> Result<An
 
 /// Look an order up by its idempotency key
 ///
-/// `not_found` does not rule out a call that is still on its way. When in doubt, repeat the call itself.
+/// Percent-encode the key. `not_found` is final for every call that has ended, but does not rule out one that is still on its way, such as one that a proxy holds. When in doubt, repeat the call itself.
 #[utoipa::path(get, path = "/v1/orders/{key}", tag = "orders", params(("key" = String, Path), Patience),
     responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn get_order(
@@ -446,7 +447,11 @@ pub async fn get_order(
     Options(patience): Options<Patience>,
 ) -> Result<Answer, Error> {
     let (wait, wants_receipt) = patience.read()?;
-    let status = gateway.look_up(&caller, &key, wait).await?;
+    let IdempotencyKey { text, flaw } = IdempotencyKey::as_it_stands(key);
+    let status = match (gateway.look_up(&caller, &text, wait).await, flaw) {
+        (Err(Error::NotFound(_)), Some(flaw)) => return Err(flaw),
+        (status, _) => status?,
+    };
     Answer::new(&gateway, status, wants_receipt).await
 }
 
@@ -462,7 +467,7 @@ pub async fn call_off(
     caller: Caller,
     Named(key): Named,
 ) -> Result<Response, Error> {
-    check_is_bare(&key)?;
+    let key = IdempotencyKey::as_it_stands(key).sound()?;
     match gateway.call_off(&caller, &key).await? {
         Some(done @ Status { state: order::State::Done(_), .. }) => {
             let (_, order) = Answer::new(&gateway, done, false).await?.into_parts();

@@ -13,7 +13,7 @@ use crate::error::Error;
 use crate::gateway::Gateway;
 use crate::http::Problem;
 use crate::json::input::{Body, Named, Options, field, optional};
-use crate::json::orders::{Answer, Call, IdempotencyKey, Patience, payee};
+use crate::json::orders::{Answer, Call, KeyHeader, Patience, payee};
 use crate::json::views;
 use crate::order::{Action, Order, Payee, Treasury};
 use crate::treasury::ISSUER;
@@ -121,7 +121,7 @@ fn order(treasury: Treasury, deadline: &Option<String>) -> Result<Order, Error> 
 /// Queue a payment, to settle once it is covered
 ///
 /// A 200 means that it waits, and not that it has settled. Nothing is reserved for it. A resolver settles it, alone or netted with others, and both banks then get the events `net_credit` and `net_debit` with its reference.
-#[utoipa::path(post, path = "/v1/queue", tag = "treasury", params(IdempotencyKey, Patience), request_body = NewQueuedPayment,
+#[utoipa::path(post, path = "/v1/queue", tag = "treasury", params(KeyHeader, Patience), request_body = NewQueuedPayment,
     responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn queue(call: Call, Body(body): Body<NewQueuedPayment>) -> Result<Answer, Error> {
     let queue = Treasury::Queue {
@@ -150,7 +150,7 @@ pub async fn list_queue(
         let (position, transfer) = (waiting.payment.position, waiting.payment.transfer);
         let currency = ledger.currency(ledger.own_account(&caller, transfer.from).await?.1).await?;
         payments.push(QueuedPayment {
-            id: PaymentId { position, index: 0 }.to_string(),
+            id: gateway.ids().show(PaymentId { position, index: 0 }),
             from: transfer.from.printed(),
             to: transfer.to.printed(),
             amount: currency.format(transfer.amount.into()),
@@ -165,10 +165,14 @@ pub async fn list_queue(
 /// Take a payment out of the queue
 ///
 /// Only a 200 shows that it will never settle. It is refused as `not_queued` if it has settled, expired or been cancelled already.
-#[utoipa::path(post, path = "/v1/queue/{id}/cancel", tag = "treasury", params(("id" = String, Path), IdempotencyKey, Patience),
+#[utoipa::path(post, path = "/v1/queue/{id}/cancel", tag = "treasury", params(("id" = String, Path), KeyHeader, Patience),
     responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
-pub async fn cancel(call: Call, Named(id): Named, Body(Nothing {}): Body<Nothing>) -> Result<Answer, Error> {
-    match field("id", &id, |id| call.gateway.delivery_ids().line_in(id))? {
+pub async fn cancel(
+    mut call: Call,
+    Named(id): Named,
+    Body(Nothing {}): Body<Nothing>,
+) -> Result<Answer, Error> {
+    match call.about(call.gateway.ids().line(&id)?) {
         PaymentId { position, index: 0 } => call.submit(order(Treasury::Cancel { position }, &None)?).await,
         _ => Err(Error::Invalid("id: that of a queued payment ends in -0".into())),
     }
@@ -177,7 +181,7 @@ pub async fn cancel(call: Call, Named(id): Named, Body(Nothing {}): Body<Nothing
 /// Create money
 ///
 /// The gateway's client must be the currency's issuer, and the caller needs `issue` in its `treasury`.
-#[utoipa::path(post, path = "/v1/issues", tag = "treasury", params(IdempotencyKey, Patience), request_body = NewIssue,
+#[utoipa::path(post, path = "/v1/issues", tag = "treasury", params(KeyHeader, Patience), request_body = NewIssue,
     responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn issue(call: Call, Body(body): Body<NewIssue>) -> Result<Answer, Error> {
     let issue = Treasury::Issue {
@@ -191,7 +195,7 @@ pub async fn issue(call: Call, Body(body): Body<NewIssue>) -> Result<Answer, Err
 /// Destroy money, which its issuer then owes the bank outside the ledger
 ///
 /// The caller needs `redeem` in its `treasury`.
-#[utoipa::path(post, path = "/v1/redemptions", tag = "treasury", params(IdempotencyKey, Patience), request_body = NewRedemption,
+#[utoipa::path(post, path = "/v1/redemptions", tag = "treasury", params(KeyHeader, Patience), request_body = NewRedemption,
     responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn redeem(call: Call, Body(body): Body<NewRedemption>) -> Result<Answer, Error> {
     let redeem = Treasury::Redeem {
@@ -205,7 +209,7 @@ pub async fn redeem(call: Call, Body(body): Body<NewRedemption>) -> Result<Answe
 /// Approve one payment beforehand, as its account's second key
 ///
 /// It moves no money. The caller needs `approve` in its `treasury`.
-#[utoipa::path(post, path = "/v1/approvals", tag = "treasury", params(IdempotencyKey, Patience), request_body = NewApproval,
+#[utoipa::path(post, path = "/v1/approvals", tag = "treasury", params(KeyHeader, Patience), request_body = NewApproval,
     responses(Answer, (status = "default", description = "No outcome", body = Problem)))]
 pub async fn approve(call: Call, Body(body): Body<NewApproval>) -> Result<Answer, Error> {
     let approve = Treasury::Approve {

@@ -8,6 +8,8 @@ use epochal_protocol::{AccountId, CurrencyStatus, PaymentId, Position, Reference
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::json::ids::Ids;
+
 /// What stands for the payer of new money, and for the payee of redeemed money.
 pub const ISSUER: &str = "issuer";
 
@@ -31,7 +33,7 @@ pub fn receipt(receipt: &epochal_protocol::Receipt) -> String {
 /// One movement, as one account saw it.
 #[derive(Serialize, ToSchema)]
 pub struct Movement {
-    /// Its place in the log. That of a payment is what a return names. Both of its accounts see the same id.
+    /// Its place in the log. That of a payment is what a return names. Both of its accounts see the same id. After an export, it ends with a part of the network's id.
     #[schema(example = "P12-0")]
     id: String,
     /// One of `transfer`, `return`, `hold`, `accept`, `reject`, `expire`, `message`, `net_credit`, `net_debit`, `issue`, `redeem`, `bond` and `withdraw`.
@@ -80,9 +82,10 @@ impl Movement {
         (position, at): (Position, Time),
         account: AccountId,
         currency: &CurrencyStatus,
+        ids: Ids,
     ) -> Self {
         Self {
-            id: PaymentId { position, index: movement.index }.to_string(),
+            id: ids.show(PaymentId { position, index: movement.index }),
             kind: movement.kind.name(),
             direction: if movement.to == Some(account) { Direction::Incoming } else { Direction::Outgoing },
             from: movement.from.map(AccountId::printed),
@@ -91,8 +94,8 @@ impl Movement {
             currency: currency.currency.to_string(),
             change: currency.format(movement.change(account)),
             reference: movement.reference.map(reference),
-            hold: movement.hold.map(|hold| hold.to_string()),
-            original: movement.original.map(|id| id.to_string()),
+            hold: movement.hold.map(|hold| ids.show(hold)),
+            original: movement.original.map(|id| ids.show(id)),
             time: time(at),
         }
     }

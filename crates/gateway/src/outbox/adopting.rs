@@ -8,10 +8,14 @@ use epochal_protocol::{Request, codec};
 use tokio::time::sleep;
 
 use super::Outbox;
+use super::blocks::{BLOCK, claim_of};
+use super::denials::Sight;
 use super::flight::{End, Flight, Group, Stage};
 use super::journal::{Row, row_key};
 use crate::error::Error;
-use crate::ledger::{TIMEOUT, is_missing};
+use crate::ledger::{TIMEOUT, demand_a_waiver, is_missing};
+use crate::order::Grouping;
+use crate::presence::Presence;
 use crate::signed::{Keyed, Signed};
 use crate::store::keys::{Key, Table, under};
 use crate::tag::{Purpose, Trailer};
@@ -27,14 +31,14 @@ type Unsigned = BTreeMap<u64, Group>;
 impl Outbox {
     /// Has every gateway send an order that an earlier release left pending.
     pub async fn journal_old(&self, key: &Keyed, signed: Signed) -> Result<(), Error> {
-        self.journal.put(key, None, signed).await
+        self.journal.put(key, Row::new(key, None, signed, None), Presence::default()).await
     }
 
     /// Gives a flight its row, if it has a sequence to show.
-    pub(super) async fn write_row(&self, flight: &Flight) -> Result<(), Error> {
-        let Some(signed) = self.pending(flight) else { return Ok(()) };
-        let written = signed.request.id();
-        self.journal.put(&flight.key, flight.draft.unless.clone(), signed).await?;
+    pub(super) async fn write_row(&self, flight: &Flight, caller: &Presence) -> Result<(), Error> {
+        let Some(row) = self.row_of(flight) else { return Ok(()) };
+        let written = row.signed.request.id();
+        self.journal.put(&flight.key, row, caller.clone()).await?;
         self.metrics.journaled.inc();
         flight.advance(|stage| stage.is_journaled = true);
         if flight.stage().end.is_some() {
@@ -47,9 +51,18 @@ impl Outbox {
 
     /// Puts a flight's new request in its row, so that whoever goes on with it sees a void of the sequence that its caller is told.
     pub(super) fn update_row(&self, flight: &Flight) {
-        if let Some(signed) = self.pending(flight) {
-            self.journal.update(flight, signed);
+        if let Some(row) = self.row_of(flight) {
+            self.journal.update(&flight.key, row);
         }
+    }
+
+    fn row_of(&self, flight: &Flight) -> Option<Row> {
+        let sight = {
+            let mut stage = flight.stage();
+            stage.told_at = stage.wanted_at;
+            stage.told_at
+        };
+        Some(Row::new(&flight.key, flight.draft.unless.clone(), self.pending(flight)?, sight))
     }
 
     /// Takes note of those of these flights whose rows have gone. A sibling has then ended them, or the store has gone back.
@@ -78,7 +91,11 @@ impl Outbox {
     }
 
     /// Says whether that began a flight. One whose request cannot be sent as it is joins the `unsigned`, and is yet to be launched.
-    fn adopt(self: &Arc<Self>, Row { place, unless, signed, .. }: Row, unsigned: &mut Unsigned) -> bool {
+    fn adopt(
+        self: &Arc<Self>,
+        Row { place, unless, signed, sight, .. }: Row,
+        unsigned: &mut Unsigned,
+    ) -> bool {
         let Some(key) = Keyed::at(self.tags(), place) else { return false };
         // An earlier release signed no tag.
         let trailer = Trailer::of(&signed.request).unwrap_or_else(|| {
@@ -87,7 +104,7 @@ impl Outbox {
             )
         });
         let draft = crate::signed::Draft { unless, ..signed.draft(Some(trailer)) };
-        let flight = Flight::new(key, draft.into(), Stage::journaled(signed.request.clone()));
+        let flight = Flight::new(key, draft.into(), Stage::journaled(signed.request.clone(), sight));
         if self.flights.add(&flight) {
             match signed.is_signed() {
                 true => self.launch(vec![flight], Some(signed.request)),
@@ -108,11 +125,11 @@ impl Outbox {
             let outbox = self.clone();
             tokio::spawn(async move {
                 while let Some(request) = group.first().and_then(|flight| flight.stage().request.clone()) {
-                    match outbox.may_be_voided(&request).await {
-                        Ok(is_voided) => group.drain(..).for_each(|flight| {
-                            flight.stage().is_called_off |= is_voided;
-                            outbox.launch(vec![flight], None);
-                        }),
+                    match outbox.may_be_voided(&request, &group).await {
+                        Ok(is_voided) => {
+                            group.iter().for_each(|flight| flight.stage().is_called_off |= is_voided);
+                            outbox.launch_all(group.drain(..), Grouping::ByPayee);
+                        }
                         Err(error) => outbox.stall(&mut group, error.into_reason(), None).await,
                     }
                 }
@@ -120,10 +137,36 @@ impl Outbox {
         }
     }
 
-    async fn may_be_voided(&self, request: &Request) -> Result<bool, Error> {
+    async fn may_be_voided(&self, request: &Request, group: &Group) -> Result<bool, Error> {
         match self.client.receipt(request.id(), TIMEOUT).await {
-            Err(error) if is_missing(&error) => Ok(self.claims.is_spent(request).await),
+            Err(error) if is_missing(&error) => self.may_have_lost_a_void(request, group).await,
             taker => Ok(taker?.is_some_and(|it| it.request().calls_off(request, it.entry.time))),
+        }
+    }
+
+    /// Some endpoint lacks the entry of a request's sequence. This says whether that is lost for good and may be a void which calls
+    /// these orders off. It fails while the entry may yet be found, since neither signing again nor calling off would then be right.
+    pub(super) async fn may_have_lost_a_void(&self, request: &Request, group: &Group) -> Result<bool, Error> {
+        let sequence = request.id().sequence.0;
+        let told = |flight: &Arc<Flight>| {
+            Some(flight.stage()).filter(|it| it.is_journaled).map(|it| it.told_at.unwrap_or_default())
+        };
+        // Nobody can void a sequence that was spent before they were told of it.
+        let was_free = |told: &Sight| told.floor <= sequence && sequence != claim_of(sequence / BLOCK);
+        match group.iter().filter_map(told).filter(was_free).map(|told| told.floor_read_at).min() {
+            Some(free_at) => demand_a_waiver(&self.client, request.id(), free_at).await.map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    /// Adopts every row.
+    pub(super) async fn adopt_all(self: &Arc<Self>) -> Result<(), Error> {
+        let mut after = None;
+        loop {
+            self.adopt_page(&mut after, Duration::ZERO).await?;
+            if after.is_none() {
+                return Ok(());
+            }
         }
     }
 
@@ -141,11 +184,7 @@ impl Outbox {
     }
 
     /// Adopts those of the next rows that are so old, moves on, and says whether any was new to this process.
-    pub(super) async fn adopt_page(
-        self: &Arc<Self>,
-        after: &mut Option<Key>,
-        age: Duration,
-    ) -> Result<bool, Error> {
+    async fn adopt_page(self: &Arc<Self>, after: &mut Option<Key>, age: Duration) -> Result<bool, Error> {
         let is_first = after.is_none();
         let rows = self.store.scan(under(Table::Journal.key(&[]), after.take()), PAGE).await?;
         *after = rows.get(PAGE - 1).map(|(key, _)| key.clone());

@@ -31,6 +31,8 @@ pub struct Blocks {
     own: BTreeSet<u64>,
     /// The highest floor that has been proved.
     floor: u64,
+    /// One above the highest sequence that it has seen used.
+    next: u64,
     last_claim: Option<u64>,
     /// How many were given out in this [period](Self::end_period), and in the one before.
     taken: [u64; 2],
@@ -72,6 +74,7 @@ impl Blocks {
 
     /// Gives up the blocks that the next fence for room would void, given one above the highest used sequence.
     pub fn on_next(&mut self, next: u64) {
+        self.next = self.next.max(next);
         self.skip_to(next.saturating_sub(REACH - FENCE_STEP - MAX_RESERVE));
     }
 
@@ -97,6 +100,11 @@ impl Blocks {
     /// Whether this process knows of every request that any gateway has signed among these sequences.
     pub fn knows_all_of(&self, sequences: Range<u64>) -> bool {
         (sequences.start / BLOCK..sequences.end.div_ceil(BLOCK)).all(|block| self.own.contains(&block))
+    }
+
+    /// Whether that holds of the whole window, as far as it has seen.
+    pub fn is_alone(&self) -> bool {
+        self.knows_all_of(self.floor..self.next)
     }
 
     pub fn floor(&self) -> u64 {

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::blocks::{BLOCK, Blocks, REACH, claim_of, first_from};
+use super::denials::Sight;
 use crate::error::Error;
 use crate::key_file::KeyFile;
 use crate::ledger::TIMEOUT;
@@ -26,7 +27,7 @@ use crate::metrics::Metrics;
 use crate::past::Mark;
 use crate::signed::{sequence_of, stops_all};
 use crate::signer::Signer;
-use crate::tag::{Trailer, random};
+use crate::tag::{StoreName, Trailer, random};
 
 /// The load is measured over this time, and a gateway in use reads the window once in it.
 const PERIOD: Duration = Duration::from_millis(500);
@@ -42,6 +43,8 @@ const ROUNDS_BETWEEN_FENCES: u32 = 8;
 const MAX_SKIPS: u64 = 3;
 
 pub struct Claims {
+    /// The store that its claims name.
+    pub store: StoreName,
     client: Client,
     signer: Signer,
     key_file: Option<Arc<KeyFile>>,
@@ -52,6 +55,8 @@ pub struct Claims {
     /// When it last began to read the window, of the readings that have ended.
     looked: Mutex<Instant>,
     looking: tokio::sync::Mutex<()>,
+    /// A position that the last window which it has read is no older than.
+    read_at: Mutex<Position>,
     wanted: Notify,
     /// Why the last attempt to claim failed. Each attempt changes it.
     failure: watch::Sender<Option<String>>,
@@ -67,6 +72,7 @@ pub struct Claims {
 
 impl Claims {
     pub fn new(
+        store: StoreName,
         client: Client,
         signer: Signer,
         key_file: Option<Arc<KeyFile>>,
@@ -76,6 +82,8 @@ impl Claims {
         let (blocks, wanted, failure, has_own_endings, has_moved, first_fence, pace, fencing) =
             Default::default();
         Self {
+            store,
+            read_at: Mutex::default(),
             client,
             signer,
             key_file,
@@ -123,6 +131,17 @@ impl Claims {
         let _turn = self.looking.lock().await;
         while self.is_stale() {
             self.look().await;
+        }
+    }
+
+    /// Reads the window if another process may have made a look-up that this one has yet to see.
+    pub async fn look_if_in_company(&self) {
+        let asked = Instant::now();
+        if !self.blocks.lock().is_alone() {
+            let _turn = self.looking.lock().await;
+            if *self.looked.lock() < asked {
+                self.look().await;
+            }
         }
     }
 
@@ -177,6 +196,11 @@ impl Claims {
 
     pub fn floor(&self) -> u64 {
         self.blocks.lock().floor()
+    }
+
+    pub fn sight(&self) -> Sight {
+        let floor_read_at = *self.read_at.lock();
+        Sight { floor_read_at, floor: self.floor(), position: self.client.seen() }
     }
 
     pub fn last_claim(&self) -> Option<u64> {
@@ -245,7 +269,7 @@ impl Claims {
 
     /// The block, if it is won. Only a receipt for these very bytes shows that, and no two claims are alike.
     async fn claim(&self, block: u64) -> Result<Option<u64>, Error> {
-        let question = Some(Trailer::asking(Mark::OwnEndings.tag()));
+        let question = Some(Trailer::asking(Mark::OwnEndings.tag(), Some(self.store)));
         let claim = self.signer.sign(claim_of(block), &Operation::Void, question).await?;
         let Some(receipt) = self.send(&claim).await? else { return Ok(None) };
         let is_marked = match receipt.outcome() {
@@ -270,10 +294,13 @@ impl Claims {
     }
 
     /// The window, no older than any receipt that this process has had.
-    async fn read_window(&self) -> Result<Sequences, Error> {
+    pub async fn read_window(&self) -> Result<Sequences, Error> {
+        let seen = self.client.seen();
         let window = self.client.sequences(self.signer.sender, TIMEOUT).await?;
         self.on_floor(window.floor.0);
         self.blocks.lock().on_next(window.next.0);
+        let mut read_at = self.read_at.lock();
+        *read_at = seen.max(*read_at);
         Ok(window)
     }
 

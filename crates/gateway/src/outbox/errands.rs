@@ -5,7 +5,7 @@ use epochal_client::VerifiedReceipt;
 use epochal_protocol::{KeyTag, Operation, Outcome, Position, Refusal, Time};
 use tokio::time::Instant;
 
-use super::Outbox;
+use super::{Certainty, Outbox};
 use crate::error::Error;
 use crate::ledger::{TIMEOUT, is_missing};
 use crate::signed::{Draft, Keyed, Signed};
@@ -67,7 +67,13 @@ impl Outbox {
     ///
     /// A question for the key book also stops every request for that tag that was signed before it.
     pub async fn ask(&self, tag: KeyTag) -> Result<Option<u64>, Error> {
-        let question = Draft::plain(Operation::Void, Some(Trailer::asking(tag)));
+        self.ask_for(tag, Certainty::SoFar).await
+    }
+
+    /// The same. If the answer is to be final, the question tells the gateways on other stores so.
+    pub(super) async fn ask_for(&self, tag: KeyTag, certainty: Certainty) -> Result<Option<u64>, Error> {
+        let store = (certainty == Certainty::Final).then_some(self.claims.store);
+        let question = Draft::plain(Operation::Void, Some(Trailer::asking(tag, store)));
         let receipt = match self.run_errand(&question).await? {
             Ran::Before(first) => return Ok(Some(first)),
             Ran::Now(receipt) => receipt,
@@ -85,7 +91,7 @@ impl Outbox {
             seat.flight.stage().is_called_off = true;
         }
         let aliases = self.gate.pass().await?.aliases(self.tags(), key);
-        let ran = match self.ask_any(&aliases).await? {
+        let ran = match self.ask_any(&aliases, Certainty::SoFar).await? {
             Some(alias) => return self.first_under_an_alias(key, alias).await?,
             None => self.run_errand(&Draft::ending(key.tag, CALLED_OFF)).await?,
         };

@@ -21,7 +21,7 @@ use crate::signed::{Keyed, Signed};
 pub type Used = (KeyTag, u64);
 
 /// What it means that a key is not found.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Certainty {
     /// It was not used or pending when the look-up began. A request of a gateway that has died may still use it.
     SoFar,
@@ -43,14 +43,15 @@ impl Outbox {
         let past = self.gate.pass().await?;
         let tags = Vec::from_iter([key.tag.whole].into_iter().chain(past.aliases(self.tags(), key)));
         let (floor, has_book) = (self.claims.floor(), self.claims.key_file().is_some());
-        let asking = self.ask_any(&tags);
-        let mut found = if has_book { self.probes.run(key.tag.whole, asking).await? } else { asking.await? };
+        let asking = self.ask_any(&tags, certainty);
+        let mut found =
+            if has_book { self.probes.run(key.tag.whole, certainty, asking).await? } else { asking.await? };
         if found.is_none()
             && certainty == Certainty::Final
             && !has_book
             && self.claims.stop_unknown(floor).await?
         {
-            found = self.ask_any(&tags[..1]).await?;
+            found = self.ask_any(&tags[..1], Certainty::SoFar).await?;
         }
         match found {
             Some(used) => Ok(Some(self.first_of(key, used).await?.into())),
@@ -88,8 +89,8 @@ impl Outbox {
     }
 
     /// The first of these tags that is used.
-    pub(super) async fn ask_any(&self, tags: &[KeyTag]) -> Result<Option<Used>, Error> {
-        let firsts = try_join_all(tags.iter().map(|&tag| self.ask(tag))).await?;
+    pub(super) async fn ask_any(&self, tags: &[KeyTag], certainty: Certainty) -> Result<Option<Used>, Error> {
+        let firsts = try_join_all(tags.iter().map(|&tag| self.ask_for(tag, certainty))).await?;
         Ok(tags.iter().zip(firsts).find_map(|(&tag, first)| Some((tag, first?))))
     }
 
@@ -99,7 +100,7 @@ impl Outbox {
         key: &Keyed,
         alias: Used,
     ) -> Result<Result<Signed, Error>, Error> {
-        Ok(self.first_of(key, self.ask_any(&[key.tag.whole]).await?.unwrap_or(alias)).await)
+        Ok(self.first_of(key, self.ask_any(&[key.tag.whole], Certainty::SoFar).await?.unwrap_or(alias)).await)
     }
 
     /// The request that used a key.

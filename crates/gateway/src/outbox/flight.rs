@@ -12,7 +12,9 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::denials::Sight;
 use crate::error::Error;
+use crate::presence::Presence;
 use crate::signed::{Draft, Keyed, Signed};
 use crate::tag::{Purpose, Trailer};
 
@@ -37,11 +39,15 @@ pub struct Flight {
 pub struct Stage {
     /// The last request that was signed for it, which it may share with others.
     pub request: Option<Request>,
-    /// How many calls that gave this very order are waiting.
-    orderers: u32,
+    /// The calls that gave this very order, and are waiting as far as this process has noticed.
+    pub orderers: Vec<Presence>,
     /// Whether all that is asked before an order is signed has been asked.
     pub is_vetted: bool,
     pub is_journaled: bool,
+    /// No look-up up to here has denied its key since its last call. A row of release 0.4.0 does not say.
+    pub wanted_at: Option<Sight>,
+    /// What was known before any caller could be told of its request's sequence.
+    pub told_at: Option<Sight>,
     /// Whether a void has had its sequence.
     pub is_called_off: bool,
     /// Whether a call has waited its time, and so wants to hear of each step.
@@ -130,13 +136,24 @@ impl Flight {
 
 impl Stage {
     /// That of an order which the journal has.
-    pub fn journaled(request: Request) -> Self {
-        Self { request: Some(request), is_journaled: true, ..Self::default() }
+    pub fn journaled(request: Request, sight: Option<Sight>) -> Self {
+        Self {
+            request: Some(request),
+            is_journaled: true,
+            wanted_at: sight,
+            told_at: sight,
+            ..Self::default()
+        }
     }
 
-    /// Whether a call that gave this very order is waiting.
-    pub fn is_awaited(&self) -> bool {
-        self.orderers > 0
+    /// Takes note that it was wanted at some moment after this was seen.
+    pub fn on_wanted(&mut self, sight: Sight) {
+        self.wanted_at = self.wanted_at.filter(|it| it.position > sight.position).or(Some(sight));
+    }
+
+    /// Whether one of these calls gave this very order, and is waiting.
+    pub fn is_awaited_by(&self, calls: &[Presence]) -> bool {
+        self.orderers.iter().any(|call| calls.contains(call))
     }
 }
 
@@ -145,19 +162,19 @@ pub struct Seat {
     pub flight: Arc<Flight>,
     /// Whether the call made the flight, and so must launch it.
     pub is_first: bool,
-    /// Whether the call gave this very order, which may then be signed for as long as the seat is kept.
-    pub is_orderer: bool,
+    /// The call, if it gave this very order, which may then be signed for as long as the seat is kept and the caller is there.
+    pub orderer: Option<Presence>,
     stalls: u32,
 }
 
 impl Seat {
-    fn new(flight: Arc<Flight>, is_first: bool, is_orderer: bool) -> Self {
+    fn new(flight: Arc<Flight>, is_first: bool, orderer: Option<Presence>) -> Self {
         let stalls = {
             let mut stage = flight.stage();
-            stage.orderers += u32::from(is_orderer);
+            stage.orderers.extend(orderer.clone());
             stage.stalls
         };
-        Self { flight, is_first, is_orderer, stalls }
+        Self { flight, is_first, orderer, stalls }
     }
 
     /// As [`Flight::until`], but it also returns once the flight has stalled since the seat was taken.
@@ -168,7 +185,11 @@ impl Seat {
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.flight.stage().orderers -= u32::from(self.is_orderer);
+        if let Some(own) = &self.orderer {
+            let orderers = &mut self.flight.stage().orderers;
+            orderers
+                .swap_remove(orderers.iter().position(|call| call == own).expect("each seat has its call"));
+        }
     }
 }
 
@@ -184,26 +205,28 @@ struct Table {
 
 impl Flights {
     /// A seat on the key's flight, which is made of the draft if there is none.
-    pub fn board(&self, key: &Keyed, draft: &Arc<Draft>) -> Result<Seat, Error> {
+    pub fn board(&self, key: &Keyed, draft: &Arc<Draft>, call: &Presence) -> Result<Seat, Error> {
         let mut table = self.0.lock();
         let is_full = table.by_tag.len() - table.recent.len() >= MAX_FLIGHTS;
         match table.by_tag.entry(key.tag.whole) {
-            Entry::Occupied(found) => {
-                Ok(Seat::new(found.get().clone(), false, found.get().draft.is_like(draft)))
-            }
+            Entry::Occupied(found) => Ok(Seat::new(
+                found.get().clone(),
+                false,
+                found.get().draft.is_like(draft).then(|| call.clone()),
+            )),
             Entry::Vacant(_) if is_full => {
                 Err(Error::Unavailable(format!("{MAX_FLIGHTS} orders are pending")))
             }
             Entry::Vacant(free) => {
                 let flight = free.insert(Flight::new(key.clone(), draft.clone(), Stage::default()));
-                Ok(Seat::new(flight.clone(), true, true))
+                Ok(Seat::new(flight.clone(), true, Some(call.clone())))
             }
         }
     }
 
     /// A seat from which to watch the key's flight, if it has one.
     pub fn watch(&self, key: &Keyed) -> Option<Seat> {
-        Some(Seat::new(self.0.lock().by_tag.get(&key.tag.whole)?.clone(), false, false))
+        Some(Seat::new(self.0.lock().by_tag.get(&key.tag.whole)?.clone(), false, None))
     }
 
     /// Adds a flight, unless its key has one or there is no room.
@@ -242,10 +265,10 @@ impl Flights {
     }
 }
 
-/// Whether a flight may be signed now. A call that boards just after a `false` finds the flight dropped, and makes another.
+/// Whether a flight is worth keeping. A call that boards just after a `false` finds the flight dropped, and makes another.
 pub fn is_wanted(flight: &Flight) -> bool {
     let stage = flight.stage();
-    stage.is_awaited() || stage.is_journaled
+    !stage.orderers.is_empty() || stage.is_journaled
 }
 
 #[cfg(test)]
@@ -262,8 +285,9 @@ mod tests {
         let (flights, key) = (Flights::default(), Keyed::new(TAGS, "a", "k"));
         let ending = Arc::new(Draft::ending(key.tag, 1));
         let other = Arc::new(Draft::plain(Operation::Fence, ending.trailer));
-        let first = flights.board(&key, &ending).unwrap();
-        let [same, different] = [&ending, &other].map(|draft| flights.board(&key, draft).unwrap());
+        let first = flights.board(&key, &ending, &Presence::default()).unwrap();
+        let [same, different] =
+            [&ending, &other].map(|draft| flights.board(&key, draft, &Presence::default()).unwrap());
         let watching = flights.watch(&key).unwrap();
         assert!(first.is_first && !same.is_first);
         drop(first);
@@ -271,6 +295,6 @@ mod tests {
         drop(same);
         assert!(!is_wanted(&different.flight));
         flights.end(&watching.flight, End::Dropped);
-        assert!(flights.board(&key, &other).unwrap().is_first);
+        assert!(flights.board(&key, &other, &Presence::default()).unwrap().is_first);
     }
 }

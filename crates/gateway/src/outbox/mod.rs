@@ -7,7 +7,8 @@
 //!
 //! - **202.** An order is called pending only once the [journal] has it. Every gateway on the store then sends it.
 //! - **404.** A key is called free only after the journal has been read, and a [probe](finding) has then stopped every request that
-//!   was on its way. An order is signed only while a call waits for it, or the journal is seen to have it.
+//!   was on its way. An order is signed, or put in the journal, only for a call whose [caller is still there](crate::presence).
+//!   With no call, it is signed only if the journal is seen to have it, and no other store has [denied](denials) its key.
 //!
 //! | Module | Owns |
 //! |---|---|
@@ -17,12 +18,14 @@
 //! | `batches`, `errands` | payments that share a request, and requests that are no orders |
 //! | `journal`, `adopting` | the pending orders in the store |
 //! | `finding`, `probes` | look-ups, and how often those of one key may stop its order |
+//! | `denials` | the look-ups of gateways on other stores |
 //! | `times` | the log's lines about slow orders |
 
 mod adopting;
 mod batches;
 mod blocks;
 mod claims;
+mod denials;
 mod dispatch;
 mod errands;
 mod finding;
@@ -45,6 +48,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::claims::Claims;
+use self::denials::Denials;
 use self::dispatch::Journey;
 pub use self::errands::Ran;
 pub use self::finding::Certainty;
@@ -53,10 +57,11 @@ use self::journal::Journal;
 use self::probes::Probes;
 use crate::error::Error;
 use crate::key_file::KeyFile;
-use crate::ledger::TIMEOUT;
+use crate::ledger::{Ledger, TIMEOUT};
 use crate::metrics::Metrics;
 use crate::order::State;
 use crate::past::{Gate, Mark};
+use crate::presence::Presence;
 use crate::signed::{Draft, Keyed, Signed};
 use crate::signer::Signer;
 use crate::store::transactions::Store;
@@ -82,6 +87,7 @@ impl From<Signed> for Standing {
 pub struct Outbox {
     store: Store,
     client: Client,
+    ledger: Arc<Ledger>,
     signer: Signer,
     pub gate: Gate,
     claims: Arc<Claims>,
@@ -90,6 +96,7 @@ pub struct Outbox {
     signed: mpsc::UnboundedSender<(Journey, Request)>,
     journal: Journal,
     probes: Probes,
+    denials: Denials,
     metrics: Arc<Metrics>,
     /// When the validators last turned down a sound request, and why, such as a quota of tags that is used up.
     declined: Mutex<Option<(Instant, String)>>,
@@ -102,14 +109,16 @@ pub struct Outbox {
 impl Outbox {
     pub async fn start(
         store: Store,
-        client: Client,
+        ledger: Arc<Ledger>,
         signer: Signer,
         key_file: Option<Arc<KeyFile>>,
         metrics: Arc<Metrics>,
         tasks: &mut JoinSet<()>,
     ) -> Result<Arc<Self>, Error> {
+        let client = ledger.client().clone();
         // Only a shared store's gateway expects siblings, whose orders a fence would hold up.
         let claims = Arc::new(Claims::new(
+            store.name().await?,
             client.clone(),
             signer.clone(),
             key_file,
@@ -121,6 +130,7 @@ impl Outbox {
         let outbox = Arc::new(Self {
             store,
             client,
+            ledger,
             signer,
             gate: Gate::default(),
             claims: claims.clone(),
@@ -128,13 +138,14 @@ impl Outbox {
             signed,
             journal,
             probes: Probes::default(),
+            denials: Denials::default(),
             metrics,
             declined: Mutex::default(),
             has_wrong_key: false.into(),
             own_endings: OnceCell::new(),
         });
         // A repeat must meet its pending order, or it would pass a void of that order's sequence.
-        outbox.adopt_page(&mut None, Duration::ZERO).await?;
+        outbox.adopt_all().await?;
         tasks.spawn(claims.keep());
         tasks.spawn(writer);
         let sender = outbox.clone();
@@ -200,8 +211,10 @@ impl Outbox {
         draft: &Arc<Draft>,
         until: Instant,
     ) -> Result<Standing, Error> {
+        let caller = Presence::current();
         loop {
-            let seat = self.flights.board(key, draft)?;
+            caller.check()?;
+            let seat = self.flights.board(key, draft, &caller)?;
             if seat.is_first {
                 self.launch_here(seat.flight.clone());
             }
@@ -240,10 +253,10 @@ impl Outbox {
     /// Only a call that gave this very order does that. Any other would revive an order whose own call has ended.
     async fn await_journal(&self, seat: &Seat) -> Result<(), Error> {
         let flight = &seat.flight;
-        if !seat.is_orderer {
+        let Some(caller) = &seat.orderer else {
             _ = timeout(TIMEOUT, flight.until(|stage| stage.is_journaled)).await;
             return Ok(());
-        }
+        };
         flight.stage().is_overdue = true;
         self.check_rows([flight].into_iter()).await?;
         _ = timeout(2 * TIMEOUT, seat.until_stalled_or(|stage| stage.is_vetted || stage.is_journaled)).await;
@@ -254,7 +267,14 @@ impl Outbox {
             let stage = flight.stage();
             stage.is_vetted && !stage.is_journaled && stage.end.is_none()
         };
-        if is_due { self.write_row(flight).await } else { Ok(()) }
+        if is_due {
+            // Or a look-up from just before this call would pass for one after it.
+            self.claims.look_if_in_company().await;
+        }
+        let sight = self.claims.sight();
+        caller.confirm().await?;
+        flight.stage().on_wanted(sight);
+        if is_due && flight.stage().end.is_none() { self.write_row(flight, caller).await } else { Ok(()) }
     }
 
     /// A flight's order as a request of its own. One that has no such request gets one with no signature, under the sequence that it

@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use super::Certainty;
 use crate::error::Error;
 
 /// A gap is so many times as long as the probe before it, which took about one round.
@@ -20,8 +21,8 @@ const MAX_GAP: Duration = Duration::from_secs(2);
 const MIN_KEPT: usize = 1024;
 
 struct Pace {
-    /// When the last probe began that found the key free.
-    was_free: Option<Instant>,
+    /// When the last probe began that found the key free, and whether that was for a final answer.
+    was_free: Option<(Instant, Certainty)>,
     /// When the last one ended that failed, and why. Those who waited for it fail with it, or in a halt each would wait for all before.
     failure: Option<(Instant, Error)>,
     due: Instant,
@@ -44,11 +45,12 @@ impl Probes {
     pub async fn run<T>(
         &self,
         tag: KeyTag,
+        certainty: Certainty,
         probe: impl Future<Output = Result<Option<T>, Error>>,
     ) -> Result<Option<T>, Error> {
         let asked = Instant::now();
         let mut pace = self.turns(tag, asked).lock_owned().await;
-        if pace.was_free > Some(asked) {
+        if pace.was_free.is_some_and(|(began, its)| began > asked && its >= certainty) {
             return Ok(None);
         }
         if let Some((_, why)) = pace.failure.as_ref().filter(|(ended, _)| *ended > asked) {
@@ -63,7 +65,7 @@ impl Probes {
         pace.due = Instant::now();
         pace.failure = found.as_ref().err().map(|why| (pace.due, why.clone()));
         if let Ok(None) = found {
-            pace.was_free = Some(began);
+            pace.was_free = Some((began, certainty));
             pace.due += MAX_GAP.min(ROUNDS_BETWEEN * began.elapsed());
         }
         found
@@ -95,7 +97,7 @@ async fn callers_that_poll_one_key_leave_it_alone_most_of_the_time_and_each_gets
         while start.elapsed() < 100 * ROUND {
             tokio::time::sleep(ROUND * nth / 7).await;
             let asked = Instant::now();
-            assert_eq!(probes.run(KeyTag::ZERO, probe()).await, Ok(None));
+            assert_eq!(probes.run(KeyTag::ZERO, Certainty::Final, probe()).await, Ok(None));
             assert!(began.lock().iter().any(|&it| asked <= it && it + ROUND <= Instant::now()));
             assert!(asked.elapsed() <= (ROUNDS_BETWEEN + 3) * ROUND);
         }
@@ -103,5 +105,8 @@ async fn callers_that_poll_one_key_leave_it_alone_most_of_the_time_and_each_gets
     futures_util::future::join_all((1..=8).map(poll)).await;
     assert!(began.lock().windows(2).all(|pair| pair[1] - pair[0] >= (ROUNDS_BETWEEN + 1) * ROUND));
     let asked = Instant::now();
-    assert_eq!((probes.run(KeyTag([1; _]), probe()).await, asked.elapsed()), (Ok(None), ROUND));
+    assert_eq!(
+        (probes.run(KeyTag([1; _]), Certainty::Final, probe()).await, asked.elapsed()),
+        (Ok(None), ROUND)
+    );
 }

@@ -17,6 +17,7 @@ use super::{Outbox, times};
 use crate::error::Error;
 use crate::key_file::Checked;
 use crate::ledger::is_missing;
+use crate::presence::Presence;
 use crate::signed::{Draft, Signed, refusal_of};
 use crate::tag::{FAR, Trailer};
 
@@ -96,11 +97,7 @@ impl Outbox {
 
     /// The next request for those that are still to be sent. It ends the others, or sends them apart.
     async fn sign(self: &Arc<Self>, group: &mut Group, at_least: Position) -> Result<Option<Request>, Error> {
-        // A call-off has a deadline of its own.
-        if group.len() > 1 {
-            let called_off = group.extract_if(.., |flight| flight.stage().is_called_off);
-            called_off.for_each(|flight| self.launch(vec![flight], None));
-        }
+        self.part_with_call_offs(group);
         let (sequence, checked_through) = loop {
             let has_own_endings = self.claims.has_own_endings();
             self.vet(group, has_own_endings).await?;
@@ -115,8 +112,13 @@ impl Outbox {
         };
         // The sequence and the position are taken first, so a probe that follows a call's end stops all that is signed for that call.
         // The same goes for a probe that follows the loss of a row.
-        self.check_rows(group.iter().filter(|flight| !flight.stage().is_awaited())).await?;
-        self.drop_unwanted(group, None);
+        let sight = self.claims.sight();
+        let calls = Presence::confirmed(calls_of(group)).await;
+        let unawaited =
+            Group::from_iter(group.iter().filter(|it| !it.stage().is_awaited_by(&calls)).cloned());
+        if !unawaited.is_empty() {
+            Box::pin(self.check_unawaited(group, unawaited, sight.position)).await?;
+        }
         let request = match (&group[..], checked_through) {
             ([], _) => return Ok(None),
             ([flight], None) => {
@@ -146,6 +148,7 @@ impl Outbox {
             flight.advance(|stage| {
                 new += u64::from(stage.request.replace(request.clone()).is_none());
                 stage.times.on_signed(now);
+                stage.on_wanted(sight);
                 is_journaled = stage.is_journaled;
             });
             if is_journaled {
@@ -154,6 +157,31 @@ impl Outbox {
         }
         self.metrics.signed.inc_by(new);
         Ok(Some(request))
+    }
+
+    /// A call-off has a deadline of its own, and so shares no request.
+    fn part_with_call_offs(self: &Arc<Self>, group: &mut Group) {
+        if group.len() > 1 {
+            let called_off = group.extract_if(.., |flight| flight.stage().is_called_off);
+            called_off.for_each(|flight| self.launch(vec![flight], None));
+        }
+    }
+
+    /// Of those in a group that no call waits for, leaves only those that no look-up up to this position can have denied.
+    async fn check_unawaited(
+        self: &Arc<Self>,
+        group: &mut Group,
+        mut unawaited: Group,
+        seen: Position,
+    ) -> Result<(), Error> {
+        self.check_rows(unawaited.iter()).await?;
+        for flight in unawaited.extract_if(.., |flight| !flight.stage().is_journaled) {
+            group.retain(|it| !Arc::ptr_eq(it, &flight));
+            self.end(&flight, End::Dropped);
+        }
+        self.heed_denials(&unawaited, seen).await?;
+        self.part_with_call_offs(group);
+        Ok(())
     }
 
     /// If keys go to the book, takes out those that the key file has, and gives the position through which the rest are unused.
@@ -243,12 +271,17 @@ impl Outbox {
             _ => None,
         };
         match &error {
-            CalledOff(_) => group.iter().for_each(|flight| flight.stage().is_called_off = true),
+            CalledOff(_) => call_off_if_told(group),
             SequenceTaken(taker) => self.claims.on_taken(taker).await,
             // A void may have had the sequence, if a caller was told of it. If the request itself ran, the next is a repeat.
             _ if is_missing(&error) && self.claims.is_spent(&request).await => {
-                for mut stage in group.iter().map(|flight| flight.stage()) {
-                    stage.is_called_off |= stage.is_journaled;
+                match self.may_have_lost_a_void(&request, group).await {
+                    Ok(false) => {}
+                    Ok(true) => call_off_if_told(group),
+                    Err(why) => {
+                        self.stall(group, why.into_reason(), Some(&request)).await;
+                        return Some(request);
+                    }
                 }
             }
             // The validators may be wrong, so the old request may yet run.
@@ -308,6 +341,19 @@ pub fn shared_deadline(draft: &Draft) -> Time {
 fn note_failure(group: &Group, error: &impl ToString) {
     let why = error.to_string();
     group.iter().for_each(|flight| flight.stage().times.on_failure(&why));
+}
+
+/// A void of a sequence that no caller was told is another program's, and was not meant for these orders.
+fn call_off_if_told(group: &Group) {
+    for mut stage in group.iter().map(|flight| flight.stage()) {
+        stage.is_called_off |= stage.is_journaled || stage.told_at.is_some();
+    }
+}
+
+fn calls_of(group: &Group) -> Vec<Presence> {
+    let mut calls = Vec::new();
+    group.iter().for_each(|flight| calls.extend_from_slice(&flight.stage().orderers));
+    calls
 }
 
 fn tags_of(flights: &[Arc<Flight>]) -> Vec<KeyTag> {

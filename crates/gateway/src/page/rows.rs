@@ -37,7 +37,7 @@ impl Row {
         // Opening many details takes long enough to hold payments up.
         tokio::task::consume_budget().await;
         Ok(Self {
-            id: event.id().to_string(),
+            id: gateway.ids().show(event.id()),
             kind: movement.kind.name(),
             time: Some(views::time(event.time)),
             expires: event.placed.map(|hold| views::time(hold.expires)),

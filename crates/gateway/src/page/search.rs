@@ -40,7 +40,7 @@ pub async fn search(
 ) -> Result<Json<Found>, Error> {
     let text = question.text.trim().to_lowercase();
     gateway.catch_up_for(&caller).await?;
-    let id = gateway.delivery_ids().line_in(&text).ok();
+    let id = gateway.ids().line(&text).ok().and_then(|(id, flaw)| flaw.is_none().then_some(id));
     let reference = match id {
         Some(id) => reference_of(&gateway, id).await?,
         None => parse_reference(&text).ok(),

@@ -1,6 +1,7 @@
 //! The store in a folder, which one process holds.
 
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -21,7 +22,9 @@ pub struct Embedded {
     /// A database has one writer at a time. Events have their own, so that no order waits for their commits.
     halves: Arc<[Database; 2]>,
     count: Arc<CountFile>,
-    /// Why a commit failed. No later one can succeed.
+    /// That of the folder, which a copy does not keep.
+    pub inode: u64,
+    /// Why a commit failed, after which no other can succeed, or why pending orders could not be read.
     failure: Arc<SetOnce<String>>,
     /// The events as they were after their last commit. A plain read would see a commit's rows appear one by one, and so an
     /// event before its rows in the indexes. A snapshot that is taken during a commit can too, if a flush ends meanwhile.
@@ -43,10 +46,17 @@ impl Embedded {
         std::fs::File::open(folder)?.sync_all()?;
         let committed_events = Arc::new(RwLock::new(Arc::new(halves[1].snapshot())));
         let (failure, locks) = Default::default();
-        Ok(Self { halves, count: count.into(), failure, committed_events, locks })
+        Ok(Self {
+            halves,
+            count: count.into(),
+            inode: folder.metadata()?.ino(),
+            failure,
+            committed_events,
+            locks,
+        })
     }
 
-    /// Returns once a commit has failed, and says why.
+    /// Returns once it has failed for good, and says why.
     pub async fn failure(&self) -> String {
         self.failure.wait().await.clone()
     }
@@ -79,6 +89,7 @@ impl Embedded {
         limit: usize,
     ) -> Result<Vec<(Key, Value)>> {
         let (store, is_small) = (self.clone(), Table::has_short_runs(&range.start));
+        let is_of_journal = range.start[0] == Table::Journal as u8;
         let read =
             |row: fjall::Guard| Ok(row.into_inner().map(|(key, value)| (key.to_vec(), value.to_vec()))?);
         let rows = move || match store.view(&range.start) {
@@ -89,7 +100,15 @@ impl Embedded {
             Direction::Up => rows().take(limit).map(read).collect(),
             Direction::Down => rows().rev().take(limit).map(read).collect(),
         };
-        run(is_small, scan).await
+        // No sweep would pass the damage, so the orders behind it would never be sent.
+        let stop = |error: &anyhow::Error| {
+            _ = self.failure.set(format!("its pending orders cannot be read: {error:#}"))
+        };
+        run(is_small, scan).await.inspect_err(|error| {
+            if is_of_journal {
+                stop(error)
+            }
+        })
     }
 
     pub async fn begin(&self, lock: Lock) -> Transaction {
@@ -99,7 +118,13 @@ impl Embedded {
 
 /// An order that was stored and not yet sent is nowhere else, so only a person may decide to go on without it.
 fn open_orders(folder: &Path, known: u64) -> Result<Database> {
-    match Database::open(folder, "orders", known) {
+    let open = || {
+        let database = Database::open(folder, "orders", known)?;
+        // A checksum is tested only when its block is read.
+        database.keyspace.prefix(Table::Journal.key(&[])).try_for_each(|row| row.into_inner().map(drop))?;
+        Ok(database)
+    };
+    match open() {
         Err(OpenError::Damaged(why)) => bail!(
             "{why}. It is damaged, was copied while it ran, or mixes two copies. Move the whole folder away, and start with none or with a \
              backup; or if it has only lost its end, delete {}. The gateway then reads what it had sent from the ledger. Have the callers \
@@ -164,4 +189,26 @@ async fn whoever_sees_an_event_sees_the_rest_of_its_commit() {
     while store.scan(first.clone()..Table::Events.at(1), Direction::Up, 1).await.unwrap().is_empty() {}
     assert_eq!(store.get_many(vec![last]).await.unwrap(), [Some(Vec::new())]);
     committing.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_rotten_bit_among_the_pending_orders_stops_the_store_and_has_its_folder_refused() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let store = Embedded::open(folder.path()).unwrap();
+    let rows = (0..10_000).map(|nth| (Table::Journal.at(nth), Some(crate::tag::digest::<32>(&nth).into())));
+    store.begin(Lock::Journal).await.commit(rows.collect()).await.unwrap();
+    store.halves[0].keyspace.rotate_memtable_and_wait().unwrap();
+    let mut tables = std::fs::read_dir(folder.path().join("orders/keyspaces/1/tables")).unwrap();
+    let table = tables.next().unwrap().unwrap().path();
+    let mut bytes = std::fs::read(&table).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    std::fs::write(table, bytes).unwrap();
+
+    let all = Table::Journal.at(0)..Table::Journal.at(u64::MAX);
+    assert!(store.scan(all, Direction::Up, usize::MAX).await.is_err());
+    assert!(store.failure.get().is_some_and(|why| why.contains("pending orders")));
+    drop(store);
+    let refusal = Embedded::open(folder.path()).err().expect("it is refused").to_string();
+    assert!(refusal.contains("Move the whole folder away"), "{refusal}");
 }

@@ -17,6 +17,8 @@ pub type Writes = BTreeMap<Key, Option<Value>>;
 pub enum Table {
     /// The format, the network and the client.
     Identity = b'i',
+    /// Some random bytes, which tell the store from the client's others.
+    Name = b'N',
     /// The import's account of the sequences that earlier releases may have signed under.
     NextSequence = b's',
     /// A key's tag, to its pending order.

@@ -11,6 +11,7 @@ use crate::store::embedded::{self, Embedded};
 use crate::store::grouping::{Group, Rows, Scan};
 use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
 use crate::store::postgres::{self, Postgres, TIMEOUT};
+use crate::tag::{StoreName, random};
 use crate::timer::within;
 
 /// The parts of a store of an earlier format each migrate their own rows as they start. The rows of format 3 are all sound in
@@ -96,6 +97,15 @@ impl Store {
         Ok((store, its_network))
     }
 
+    /// What tells it from the client's other stores. A copy of a folder has another name, and a standby has that of its primary.
+    pub async fn name(&self) -> Result<StoreName, Error> {
+        let (key, transaction) = (Table::Name.key(&[]), self.begin(Lock::Records).await?);
+        let stored = transaction.get_many(vec![key.clone()]).await?.pop().flatten();
+        let name = stored.clone().unwrap_or_else(|| random().to_be_bytes().into());
+        transaction.commit(stored.is_none().then(|| (key, Some(name.clone()))).into_iter().collect()).await?;
+        Ok(StoreName::of(&(name, if let Self::Embedded(store) = self { store.inode } else { 0 })))
+    }
+
     /// Whether others can write to it, or take it back, while this process runs.
     pub fn is_shared(&self) -> bool {
         matches!(self, Self::Postgres(_))
@@ -113,7 +123,7 @@ impl Store {
         matches!(self, Self::Postgres(store) if store.pool.refuses_logins())
     }
 
-    /// Returns once it can take no more writes until it is opened again, and says why.
+    /// Returns once it cannot be used until it is opened again, and says why.
     pub async fn failure(&self) -> String {
         match self {
             Self::Embedded(store) => store.failure().await,

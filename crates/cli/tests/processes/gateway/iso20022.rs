@@ -582,7 +582,7 @@ fn a_bad_message_or_a_caller_without_the_right_moves_nothing_and_is_told_why() {
     assert_eq!(statuses(&post(&gateway.as_caller("other"), "account=3&wait=60", &one(2, "1.00"))), "ACSP");
     assert_eq!(banks.balance(3), 999_900);
     assert_eq!(send(&gateway.as_caller("other"), &message), "RJCT AM05");
-    gateway.as_caller("other").get(404, &format!("/v1/orders/%00iso20022%2Fpay%2F{}", uetr(1)));
+    gateway.as_caller("other").get(400, &format!("/v1/orders/%00iso20022%2Fpay%2F{}", uetr(1)));
     gateway.as_caller("other").get(403, "/v1/iso20022/accounts/0/camt.053");
 }
 

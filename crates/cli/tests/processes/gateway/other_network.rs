@@ -136,7 +136,8 @@ fn no_id_comes_again_in_a_new_network_though_the_former_store_is_lost() {
         assert_eq!(send(&a, &one(1, "5.00")), "ACSP");
         let id = inbox(&b)[0]["id"].clone();
         // Both logs come to every position, so only the rest of an id can tell them apart.
-        text(&id).replace(text(&b.events().last().unwrap()["id"]), "")
+        let last = b.events().pop().unwrap();
+        text(&id).replace(&Vec::from_iter(text(&last["id"]).split('-').take(2)).join("-"), "")
     });
     assert_ne!(old, new, "the id came again");
 }

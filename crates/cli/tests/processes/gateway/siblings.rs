@@ -77,7 +77,8 @@ fn kept_back(
         epochal_node::read_key(banks.path().join("localnet/client.key")).unwrap(),
     );
     let start = row.windows(32).position(|bytes| bytes == signer.public().0).unwrap();
-    epochal_protocol::Request::parse(row[start..row.len() - 1].to_vec().into()).unwrap()
+    // The state follows it, and what the gateway had seen of the ledger.
+    epochal_protocol::Request::parse(row[start..row.len() - 26].to_vec().into()).unwrap()
 }
 
 /// `settings` are those of each gateway besides its store.
