@@ -24,8 +24,8 @@ const (
 	OpUnqueue // Number is the position
 	OpSettleNet
 	OpFence
-	OpCosignedAnswer // this and the next are of version 4
-	OpNameCosigner   // Key is the node's
+	OpCosignedAnswer         // this and the next are of version 4
+	OpNameCosigner           // Key is the node's
 	OpSetParticipantAccounts // this and the next are of version 5
 	OpSetSignedOff
 )
