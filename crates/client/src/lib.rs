@@ -50,6 +50,7 @@ mod books;
 mod bundler;
 #[cfg(feature = "transport")]
 mod canvass;
+#[cfg(feature = "transport")]
 mod client;
 #[cfg(feature = "transport")]
 mod directory;
