@@ -32,6 +32,6 @@ These changed and needed nothing. New fields of the ledger's header and of a hol
 - 0.4.0's own generator of random histories was run under version 4. Five histories, with 239 pairs of an operation and its outcome, are kept as a test (`old_roots/version_4.rs`). Sixty more, of 400 blocks each, were replayed once. All give the same three roots after every block.
 - `wire-9.txt` is the file of 2f0f3bd6, unchanged.
 - The real programs of 0.4.0 made `release-0.4.0.tar.xz`, which `gateway::last_release` opens.
-- `release/upgrade` passed from 2f0f3bd6. Without `--banks`, the longest gap between receipts was 331 ms at 2,000 transfers a second, on four busy cores and with a new binary that was not a release build. With `--banks`, 10,382 keys each paid once, and the longest pause was 2.0 s. It now also has a removed member, and a key file that the old release began.
+- `release/upgrade` passed from 2f0f3bd6. Without `--banks`, the longest gap between receipts was 331 ms at 2,000 transfers a second, on four busy cores and with a new binary that was not a release build. With `--banks`, 10,382 keys each paid once, and the longest pause was 2.0 s. It now also has a removed member, and a key file that the old release began. Both were run again later, beside other work: the longest gap was then 799 ms, and the longest pause 1.4 s.
 
 A simulated network can now begin under version 4, and three scenarios do. All of `staying` was also run that way once. Two failed, each because a lone node objected, which is what version 5 ends. Random seeds under version 4 all passed. The simulator cannot mix releases, so only the rehearsals cover that.
