@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use epochal_client::{Error, Rejection, SigningKey};
 use epochal_ledger::{Change, MemberStatus, Rules};
 use epochal_protocol::{
@@ -274,7 +274,10 @@ impl Step<'_> {
         Ok(Some(Operation::SetEndpoints { endpoints }))
     }
 
-    /// The bank's client that has the gateway's key, if there is one.
+    /// The bank's client that has the gateway's key, or none if the bank has yet to have a client.
+    ///
+    /// The ledger forgets a client's earlier keys. So a key that none of the bank's known clients has may be one that was revoked,
+    /// from an old copy of `keys`, and only the operator's own word registers it.
     async fn client(&self, Standing { member, listing, .. }: &Standing) -> Result<Option<ClientId>> {
         let (ledger, key) = (&self.session.client, self.keys.client_key);
         if let Some(Enrolment { client, .. }) = papers::read(&self.bank.home(Part::Gateway).join(ENROLMENT))?
@@ -296,7 +299,8 @@ impl Step<'_> {
             candidates
                 .extend(ledger.balance(listed.account, TIMEOUT).await?.account.map(|account| account.owner));
         }
-        for client in candidates.into_iter().chain(self.node.client) {
+        candidates.extend(self.node.client);
+        for &client in &candidates {
             if is_own(client).await? {
                 return Ok(Some(client));
             }
@@ -318,7 +322,12 @@ impl Step<'_> {
                 return Ok(Some(client));
             }
         }
-        Ok(None)
+        let Some(known) = candidates.first() else { return Ok(None) };
+        bail!(
+            "this bank pays as client {known}, which is revoked or has another key than the gateway's. Give the gateway the bank's \
+             present `keys`. If {key} is meant to be a new client's, and to get the settlement accounts, run \
+             `epochal member register-client {key}`"
+        )
     }
 
     /// The client's account in a currency, which is opened if it has none.
@@ -361,7 +370,7 @@ impl Step<'_> {
                     let receipt = receipt?;
                     let said = output::outcome(&request, receipt.outcome());
                     let Outcome::Created(number) = *receipt.outcome() else {
-                        anyhow::bail!("cannot open an account in {currency}: {said}")
+                        bail!("cannot open an account in {currency}: {said}")
                     };
                     self.report
                         .changed

@@ -327,6 +327,29 @@ fn a_new_gateway_brings_back_nothing_that_was_revoked_and_none_follows_another_n
     assert_eq!(second.shell("cat gateway/epochal.toml"), profile);
 }
 
+/// To the ledger, a key that was rotated away long ago is just one that no client has.
+#[test]
+fn a_gateway_with_another_client_key_gets_the_settlement_account_only_on_the_operators_word() {
+    let folder = TempDir::new().unwrap();
+    let (bank, _running) = running(folder.path());
+    let listed = || command::json(&bank.folder, "directory");
+    let before = listed()["members"].take();
+    assert!(before.to_string().contains("EUR"), "{before}");
+
+    let second = Machine::new(folder.path(), "second", bank.host);
+    second.shell("cp -r ../e/{keys,bank.toml} . && cp ../e/papers/node.json papers && rm keys/client.key");
+    let (key, options) =
+        (second.epochal("keygen keys/client.key"), "gateway --operator-key ../e/operator.key");
+    fails(&second.folder, &format!("bank apply {options}"), 1, "has another key than the gateway's");
+    assert_eq!(listed()["members"], before);
+
+    bank.epochal(&format!("member register-client {} --as 4 --key operator.key", key.trim()));
+    until("the new client has the account", || {
+        second.apply(options);
+        listed()["members"] != before
+    });
+}
+
 #[test]
 fn a_mistake_in_the_file_raises_the_alert_of_a_gateway_that_runs() {
     let folder = TempDir::new().unwrap();
