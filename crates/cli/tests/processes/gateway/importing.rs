@@ -15,7 +15,7 @@ use super::harness::{Gateway, payment};
 use super::lone_endpoint::gateway_of;
 use super::postgres::Postgres;
 use crate::cluster::Cluster;
-use crate::command::{eventually, until};
+use crate::command::{DEADLINE, eventually, until};
 use crate::new_network::refounded_from;
 use crate::shell;
 
@@ -59,15 +59,17 @@ pub fn start_from(name: &str) -> (Cluster, Postgres) {
 
 /// Kills it ever later after its start, until it has imported all that it can. Release 02233261 left two orders with no key.
 fn import_through_kills(gateway: &mut Gateway, release: &str) {
-    let mut delay = Duration::ZERO;
-    until("the import has ended", || {
-        thread::sleep(delay);
-        delay += delay / 4 + Duration::from_millis(3);
+    // Each life is longer than the last, until one has been as long as any other wait may be.
+    let next = |life: &Duration| Some(*life + *life / 4 + Duration::from_millis(3));
+    let mut lives = std::iter::successors(Some(Duration::ZERO), next).take_while(|life| *life <= DEADLINE);
+    let has_ended = lives.any(|life| {
+        thread::sleep(life);
         let has_ended = ["keeps all", "give_up_keys"].iter().any(|words| gateway.log().contains(words));
         gateway.kill();
         gateway.start();
         has_ended
     });
+    assert!(has_ended, "no life of the gateway has ended the import");
     if release == "02233261" {
         assert_eq!(gateway.give_up_keys().matches("no store has the key").count(), 2);
     }
