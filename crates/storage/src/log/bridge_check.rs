@@ -1,4 +1,4 @@
-//! Finds out whether the entries before each gap still have their proofs, which takes the [bridges](super::bridges).
+//! Finds out whether the entries before each gap still have their proofs, which takes the [bridges].
 
 use std::ops::Range;
 
