@@ -28,6 +28,15 @@ Nothing is deleted on a verdict. A foreign segment is renamed, a covered one wai
 
 A start reads every checkpoint, which is one small file for each epoch, and keeps 16 bytes for each segment until that is proved. The reading back hashes each segment from the page cache, just after it has read it.
 
+These are three openings of a store each, in a test build, on a file system in memory and a busy machine. A cold disk adds one small read for each checkpoint. The hashing's rate was not measured, nor the start before the change.
+
+| The folder has | A start takes |
+|---|---|
+| 365 checkpoints | 6 to 8 ms |
+| 8,760 checkpoints | 91 to 110 ms |
+| 30,000 pruned segments | 0.13 to 0.15 s |
+| 300,000 pruned segments | 1.2 to 1.7 s |
+
 A payment costs nothing more. What a run has logged or fetched is proved from the start, and its proofs are not verified.
 
 ## What failed

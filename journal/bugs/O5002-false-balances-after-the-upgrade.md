@@ -13,3 +13,5 @@
 **Test.** `old_store::tests::a_range_that_it_saw_in_part_is_imported_only_up_to_its_last_row_before_the_gap`.
 
 **What was considered, and what is left.** Comparing the count of lines as a second guard fails on true data, since an old row does not say how many lines it stands for. So a run that 0.4.0 has imported wrongly stays until `statements/runs` is deleted.
+
+The tester's script upgrades one bank alone, and this release no longer talks to 0.3.0. A copy that upgrades all four banks shows the bug before the fix, and passes after it.

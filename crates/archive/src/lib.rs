@@ -27,7 +27,7 @@ use tokio::task::spawn_blocking;
 use crate::listing::PlainKeysConnector;
 pub use crate::settings::Purpose;
 use crate::settings::Settings;
-use crate::width::Width;
+use crate::width::{UploadLimit, Width};
 
 /// The file that makes a folder an archive. A mount point lacks it while its disk is not mounted, whatever else it holds.
 pub const MARKER: &str = "epochal-archive";
@@ -35,6 +35,8 @@ pub const MARKER: &str = "epochal-archive";
 /// Parts are small to save memory, but S3 accepts none under 5 MiB.
 const FOLDER_PART_BYTES: u64 = 1 << 20;
 const S3_PART_BYTES: u64 = 5 << 20;
+/// S3 accepts no object in more parts than this, so a large one has larger parts.
+const MOST_PARTS: u64 = 10_000;
 /// Reads of the archive share a lane with other reads, so each has a timeout. After one has timed out, a circuit
 /// breaker fails the next ones at once for [`REST_AFTER_TIMEOUT`].
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -63,6 +65,7 @@ pub struct Bucket {
     runtime: Runtime,
     timed_out: Mutex<Option<Instant>>,
     width: Width,
+    upload_limit: Mutex<UploadLimit>,
 }
 
 fn environment() -> Settings {
@@ -119,6 +122,7 @@ impl Bucket {
             runtime,
             timed_out: Mutex::new(None),
             width: Width::default(),
+            upload_limit: Mutex::default(),
         })
     }
 
@@ -207,6 +211,16 @@ impl Bucket {
         outcome.map_err(|error| self.explain(&error))
     }
 
+    /// Takes a step that uploads so many bytes, and learns from it what the link bears. A small one that succeeds shows nothing.
+    async fn send<T, E: Error>(&self, bytes: u64, step: impl Future<Output = Result<T, E>>) -> io::Result<T> {
+        let began = Instant::now();
+        let outcome = self.step(step).await;
+        if outcome.is_err() || bytes >= FOLDER_PART_BYTES {
+            self.upload_limit.lock().note(began.elapsed(), outcome.is_ok());
+        }
+        outcome
+    }
+
     /// Adds the causes that the client leaves out of its message, such as a certificate that is not trusted.
     fn explain(&self, error: &dyn Error) -> io::Error {
         let mut text = error.to_string();
@@ -269,20 +283,21 @@ fn resolve(path: &std::path::Path) -> io::Result<PathBuf> {
 impl Archive for Bucket {
     fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
         let (path, size) = (self.path(name)?, file.size()?);
+        let part_bytes = self.part_bytes.max(size.div_ceil(MOST_PARTS));
         let part = |offset: u64| {
-            let mut bytes = vec![0; self.part_bytes.min(size - offset) as usize];
+            let mut bytes = vec![0; part_bytes.min(size - offset) as usize];
             file.read_at(offset, &mut bytes).map(|()| bytes.into())
         };
         self.runtime.block_on(async {
             self.step(self.confirm_folder()).await?;
-            if size <= self.part_bytes {
-                self.step(self.store.put(&path, part(0)?)).await?;
+            if size <= part_bytes {
+                self.send(size, self.store.put(&path, part(0)?)).await?;
                 return Ok(());
             }
             let mut upload = self.step(self.store.put_multipart(&path)).await?;
             let sent: io::Result<_> = async {
-                let offsets = stream::iter((0..size).step_by(self.part_bytes as usize));
-                let parts = offsets.map(|offset| Ok(self.step(upload.put_part(part(offset)?))));
+                let offsets = stream::iter((0..size).step_by(part_bytes as usize));
+                let parts = offsets.map(|offset| Ok(self.send(part_bytes, upload.put_part(part(offset)?))));
                 parts.try_buffer_unordered(self.width() / 2).try_collect::<()>().await?;
                 self.step(upload.complete()).await
             }
@@ -321,7 +336,7 @@ impl Archive for Bucket {
     }
 
     fn width(&self) -> usize {
-        self.width.get()
+        self.width.get().min(self.upload_limit.lock().get())
     }
 
     fn read_bytes(&self) -> u64 {

@@ -2,6 +2,8 @@
 //!
 //! Far storage is fast only with many requests in flight, and a narrow link would make them all time out. So the width grows
 //! while transfers are quick, and shrinks when they are not.
+//!
+//! A link can be narrow in one direction, and a store can throttle uploads alone. So uploads have a [limit](UploadLimit) of their own.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -45,9 +47,57 @@ impl Width {
     }
 }
 
+/// A part that takes this long is still within the client's 30 s once the width has grown by one.
+const QUICK_PART: Duration = Duration::from_secs(5);
+const SLOW_PART: Duration = Duration::from_secs(15);
+/// The most parts in a row that must be quick before the limit grows.
+const MOST_PATIENCE: u32 = 1024;
+
+/// The width that uploads bear, by additive increase and multiplicative decrease. A failure wastes whole segments, so each makes
+/// the limit slower to grow again.
+pub struct UploadLimit {
+    width: usize,
+    /// How many parts in a row have been quick, and how many must be.
+    quick: u32,
+    patience: u32,
+}
+
+impl Default for UploadLimit {
+    fn default() -> Self {
+        Self { width: LEAST, quick: 0, patience: 4 }
+    }
+}
+
+impl UploadLimit {
+    pub fn get(&self) -> usize {
+        self.width
+    }
+
+    /// Takes the time of one part, whether or not it succeeded.
+    pub fn note(&mut self, took: Duration, has_succeeded: bool) {
+        self.quick = if has_succeeded && took < QUICK_PART { self.quick + 1 } else { 0 };
+        if self.quick >= self.patience {
+            (self.width, self.quick) = (MOST.min(self.width + 1), 0);
+        } else if (!has_succeeded || took > SLOW_PART) && self.width > LEAST {
+            (self.width, self.patience) = (LEAST.max(self.width / 2), MOST_PATIENCE.min(8 * self.patience));
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn uploads_widen_while_they_are_quick_and_are_slow_to_widen_again_after_a_refusal() {
+        let mut limit = UploadLimit::default();
+        let mut after = |times, seconds, has_succeeded| {
+            (0..times).for_each(|_| limit.note(Duration::from_secs(seconds), has_succeeded));
+            limit.get()
+        };
+        assert_eq!([after(99, 9, true), after(24, 1, true), after(1, 20, true)], [LEAST, MOST, MOST / 2]);
+        assert_eq!([after(1, 0, false), after(200, 1, true), after(56, 1, true)], [LEAST, LEAST, LEAST + 1]);
+    }
 
     #[test]
     fn the_narrowest_round_has_one_mebibyte_in_flight_and_can_widen() {

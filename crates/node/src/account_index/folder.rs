@@ -8,15 +8,18 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use epochal_protocol::NetworkId;
 use epochal_storage::{Disk, FsDisk, Store};
 use rustix::io::Errno;
 
 use super::archiving::RunArchive;
 use super::error::{IndexError, Result};
 use super::run::{Extent, Run, Series};
-use super::table::{Medium, Sink};
+use super::table::Sink;
 
 const RUNS: &str = "runs";
+/// The file that names the network for which the index was made.
+const NETWORK: &str = "network";
 /// A file has this prefix until it is whole and synced.
 const UNFINISHED: &str = "unfinished-";
 /// The first index that was set aside, and the latest. Keeping those between would let an index that keeps failing fill the disk.
@@ -54,11 +57,31 @@ impl RunFolder {
     pub fn run(&self, name: &str) -> Result<Run> {
         let file = self.disk.open(name).map_err(|error| IndexError::Unreadable(name.into(), error))?;
         let file = file.ok_or_else(|| IndexError::Damaged(name.into()))?;
-        let mut run = Run::open(name.into(), file, self.archive.as_ref())?;
-        if run.is_archived() {
-            run.source.medium = Medium::Stub(self.index.join(RUNS).join(name));
+        Run::open(name.into(), (file, &self.index.join(RUNS).join(name)), self.archive.as_ref())
+    }
+
+    /// The stubs whose objects the archive does not list.
+    pub fn orphaned_stubs(&self) -> Result<Vec<String>> {
+        let Some(archive) = &self.archive else { return Ok(Vec::new()) };
+        let (listed, mut names) = (archive.list()?, self.names(Series::Log)?);
+        let object = |name: &str| self.run(name).ok()?.object();
+        names.retain(|name| object(name).is_some_and(|object| !object.is_among(name, &listed)));
+        Ok(names)
+    }
+
+    /// Sets the index aside if it was made for another network. The log could not show that until it was as long as the runs.
+    pub fn claim(index: &Path, network: NetworkId) -> Result<()> {
+        let (path, ours) = (index.join(NETWORK), network.to_string());
+        match fs::read(&path) {
+            Ok(theirs) if theirs == ours.as_bytes() => return Ok(()),
+            // A note that is damaged shows nothing.
+            Ok(theirs) if String::from_utf8_lossy(&theirs).parse::<NetworkId>().is_ok() => {
+                tracing::warn!(folder = %index.display(), "the index is of another network, and is set aside");
+                set_store_aside(index)?;
+            }
+            _ => {}
         }
-        Ok(run)
+        Ok(fs::write(path, ours)?)
     }
 
     /// Has a run written to a file. When this returns, the file would outlive a power loss.

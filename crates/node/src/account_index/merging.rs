@@ -78,7 +78,7 @@ impl Index {
         self.state.lock().shelf(series).claim_files(bound)
     }
 
-    /// Moves the oldest of the largest runs to the archive, whenever the runs on the disk take more than `most` bytes.
+    /// Moves the oldest runs to the archive, whenever the runs on the disk take more than `most` bytes.
     pub(super) fn archive_runs(
         &self,
         most: u64,
@@ -91,10 +91,11 @@ impl Index {
         while !is_closing() {
             let runs = self.runs(Series::Log);
             let local = runs.iter().filter(|run| !run.is_archived() && !run.is_in_memory());
-            let is_due = local.clone().map(|run| run.bytes).sum::<u64>() > most && Instant::now() >= retry_at;
-            let oldest = local.into_iter().find(|run| is_due && run.bytes >= least_archived(most));
-            let Some((run, Medium::File(file))) = oldest.map(|run| (run, &run.source.medium)) else {
-                drop(runs);
+            let is_due = local.map(|run| run.bytes).sum::<u64>() > most && Instant::now() >= retry_at;
+            drop(runs);
+            let claim = || self.state.lock().shelf(Series::Log).claim_for_archive(least_archived(most));
+            let oldest = is_due.then(claim).flatten();
+            let Some((run, Medium::File(file))) = oldest.as_ref().map(|run| (run, &run.source.medium)) else {
                 self.rest(limits::UPKEEP)?;
                 continue;
             };
@@ -114,6 +115,7 @@ impl Index {
                     self.state.lock().shelf(Series::Log).replace(stub);
                 }
             }
+            self.state.lock().shelf(Series::Log).release(&run.range());
         }
         Ok(())
     }
@@ -137,7 +139,7 @@ impl Index {
         self.state.lock().shelf(extent.series).replace(Arc::new(merged));
         let deleted =
             runs.iter().filter(|run| !run.is_in_memory()).try_for_each(|run| folder.delete(&run.source.name));
-        self.state.lock().shelf(extent.series).merging.retain(|(_, range)| *range != extent.range);
+        self.state.lock().shelf(extent.series).release(&extent.range);
         self.has_chores.notify_all();
         deleted
     }

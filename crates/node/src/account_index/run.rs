@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -11,13 +12,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{Hash, codec};
 use epochal_storage::{Advice, DiskFile};
 
-use super::archiving::{Object, RunArchive};
+use super::archiving::{Object, RunArchive, Uploaded};
 use super::error::{IndexError, Result};
 use super::rows::{Linked, Listed, Mention, Posted, Span, TABLES, Timed};
-use super::table::{Cursor, Medium, Place, Row, Sink, Source, Table, TableWriter};
+use super::table::{Cursor, HASHES_PER_BLOCK, Medium, Place, Row, Sink, Source, Table, TableWriter};
 
 /// A run of another format counts as damaged, and is made again.
 const FORMAT: u32 = 1;
+/// The format of a stub that begins with the hashes of its object's chunks. It is otherwise the same.
+const HASHED_FORMAT: u32 = 2;
 /// No run's last block is longer.
 const MAX_HEAD_BYTES: u32 = 1 << 16;
 /// A merge asks whether it should go on once for so many rows.
@@ -87,8 +90,12 @@ pub struct Run {
 type Head = (u32, Extent, [Table; TABLES], Option<(Object, [Table; TABLES])>);
 
 impl Run {
-    /// Reads only the last block. A stub counts as damaged if the node no longer has an archive.
-    pub fn open(name: String, file: Arc<dyn DiskFile>, archive: Option<&Arc<RunArchive>>) -> Result<Self> {
+    /// Reads only the last block. A stub counts as damaged if the node no longer has an archive, and is read by its `path`.
+    pub fn open(
+        name: String,
+        (file, path): (Arc<dyn DiskFile>, &Path),
+        archive: Option<&Arc<RunArchive>>,
+    ) -> Result<Self> {
         let bytes = file.size().map_err(|error| IndexError::Unreadable(name.clone(), error))?;
         let source = Source { name, medium: Medium::File(file) };
         let end = bytes.checked_sub(4).ok_or_else(|| source.damaged())?;
@@ -96,13 +103,17 @@ impl Run {
             codec::decode(&source.bytes(Place { offset: end, len: 4 })?).map_err(|_| source.damaged())?;
         let offset =
             end.checked_sub(len.into()).filter(|_| len <= MAX_HEAD_BYTES).ok_or_else(|| source.damaged())?;
-        let (_, extent, tables, archived) = source.block(Place { offset, len }, |head| {
+        let (format, extent, tables, archived) = source.block(Place { offset, len }, |head| {
             let head: Head = codec::decode(head).ok()?;
-            (head.0 == FORMAT && head.1.name() == source.name).then_some(head)
+            ([FORMAT, HASHED_FORMAT].contains(&head.0) && head.1.name() == source.name).then_some(head)
         })?;
         let mut run = Self { extent, source, bytes, made: Instant::now(), tables, whole: None };
         if let Some((object, tables)) = archived {
-            let medium = Medium::Archive(archive.ok_or_else(|| run.source.damaged())?.clone(), object);
+            let stub = |name: &String| Source { name: name.clone(), medium: Medium::Stub(path.into()) };
+            run.source = stub(&run.source.name);
+            let hashes = (format == HASHED_FORMAT).then(|| Box::new(stub(&run.source.name)));
+            let medium =
+                Medium::Archive(archive.ok_or_else(|| run.source.damaged())?.clone(), object, hashes);
             let (extent, source) = (run.extent.clone(), Source { name: run.source.name.clone(), medium });
             run.whole = Some(Box::new(Self { extent, source, tables, whole: None, ..run }));
         }
@@ -119,6 +130,14 @@ impl Run {
 
     pub fn is_archived(&self) -> bool {
         self.whole.is_some()
+    }
+
+    /// If this is a stub, the object that it stands for.
+    pub fn object(&self) -> Option<Object> {
+        match self.whole.as_ref()?.source.medium {
+            Medium::Archive(_, object, _) => Some(object),
+            _ => None,
+        }
     }
 
     /// The run that has all of an account's rows, or `None` if a stub shows that there are none.
@@ -139,10 +158,13 @@ impl Run {
     /// Writes the stub that stands for this run once it is that object.
     pub fn write_stub(
         self: &Arc<Self>,
-        object: Object,
-        sink: Sink,
+        Uploaded(object, hashes): Uploaded,
+        mut sink: Sink,
         is_closing: &dyn Fn() -> bool,
     ) -> Result<Self> {
+        for hashes in hashes.chunks(HASHES_PER_BLOCK as usize) {
+            sink.block(hashes.as_flattened())?;
+        }
         let (mut writer, runs) = (RunWriter::new(self.extent.clone(), sink), std::slice::from_ref(self));
         writer.merge(runs, is_closing, |total: &mut Posted, next| {
             *total = *next;
@@ -248,7 +270,8 @@ impl RunWriter {
     }
 
     fn finish_as(mut self, archived: Option<(Object, &[Table; TABLES])>) -> Result<Run> {
-        let head = self.sink.block(&codec::encode(&(FORMAT, &self.extent, &self.tables, archived)))?;
+        let format = if archived.is_some() { HASHED_FORMAT } else { FORMAT };
+        let head = self.sink.block(&codec::encode(&(format, &self.extent, &self.tables, archived)))?;
         let (medium, bytes) = self.sink.finish(&head.len.to_le_bytes())?;
         let source = Source { name: self.extent.name(), medium };
         Ok(Run { extent: self.extent, source, bytes, made: Instant::now(), tables: self.tables, whole: None })

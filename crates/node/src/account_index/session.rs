@@ -99,7 +99,13 @@ impl Index {
     fn mend(&self, error: &IndexError, failures: u32, store: &Store) -> Result<()> {
         let folder = RunFolder::open(&self.folder, store.own_archive().map(RunArchive::new))?;
         match error {
-            IndexError::Damaged(name) => folder.discard(name, store),
+            IndexError::Damaged(name) => {
+                let is_stub = folder.run(name).is_ok_and(|run| run.is_archived());
+                folder.discard(name, store)?;
+                // An archive seldom loses just one object, and each that a query found would close the index again.
+                let others = if is_stub { folder.orphaned_stubs()? } else { Vec::new() };
+                others.iter().try_for_each(|name| folder.discard(name, store))
+            }
             IndexError::Unreadable(name, _) if folder.has_bad_sector(name) => folder.discard(name, store),
             IndexError::OtherLog(_) | IndexError::Disagrees => Ok(folder::set_store_aside(&self.folder)?),
             IndexError::AccountsDisagree => {
@@ -112,6 +118,7 @@ impl Index {
 
     /// `purged` counts the store's [foreign](Store::foreign) segments whose rows have been taken away.
     fn open_and_work(&self, network: NetworkId, store: &Store, purged: &mut usize) -> Result<()> {
+        RunFolder::claim(&self.folder, network)?;
         let folder = &RunFolder::open(&self.folder, store.own_archive().map(RunArchive::new))?;
         let [mut log, accounts] =
             [open_runs(folder, Series::Log, store)?, open_runs(folder, Series::Accounts, store)?];

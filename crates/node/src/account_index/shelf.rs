@@ -18,6 +18,8 @@ const LEAST_FILE_BYTES: u64 = 256 << 10;
 const FILES_PER_TIER: usize = 8;
 /// A merge reads at most so many runs, which bounds its memory.
 const MOST_MERGED: usize = 256;
+/// In place of a tier, it marks the claim on a file that is being uploaded.
+const ARCHIVING: u32 = u32::MAX;
 
 /// Ascending runs. A query keeps the ones that it began with.
 pub type Runs = Arc<Vec<Arc<Run>>>;
@@ -35,7 +37,7 @@ pub struct Shelf {
     runs: Runs,
     /// Runs that the start found, until the log shows that they are its own. No query reads them, and no other run takes their place.
     pub unconfirmed: Vec<Arc<Run>>,
-    /// The tier and the range of each merge of files that is under way.
+    /// The tier and the range of each merge of files that is under way, and of any upload.
     pub merging: Vec<(u32, Range<u64>)>,
 }
 
@@ -134,6 +136,25 @@ impl Shelf {
             })?;
         self.merging.push((level, runs[0].range().start..runs[runs.len() - 1].range().end));
         Some(Merge { runs, is_filed: true })
+    }
+
+    /// Claims the oldest file that is merged no further: one of `bound` bytes or more, or one that such a file or a stub follows.
+    /// No merge takes it until it is [released](Self::release).
+    pub fn claim_for_archive(&mut self, bound: u64) -> Option<Arc<Run>> {
+        let is_final = |run: &Arc<Run>| run.is_archived() || (!run.is_in_memory() && run.bytes >= bound);
+        let is_free = |run: &&Arc<Run>| {
+            !run.is_archived()
+                && !run.is_in_memory()
+                && !self.merging.iter().any(|it| overlap(&it.1, &run.range()))
+        };
+        let run = self.runs[..=self.runs.iter().rposition(is_final)?].iter().find(is_free)?.clone();
+        self.merging.push((ARCHIVING, run.range()));
+        Some(run)
+    }
+
+    /// Ends the claim on the files of a range.
+    pub fn release(&mut self, range: &Range<u64>) {
+        self.merging.retain(|(_, claimed)| claimed != range);
     }
 
     /// The longest sequences of consecutive runs that are all of some kind.

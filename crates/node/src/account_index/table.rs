@@ -16,13 +16,15 @@ use epochal_protocol::codec;
 use epochal_storage::DiskFile;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::archiving::{Object, RunArchive};
+use super::archiving::{CHUNK_HASH_BYTES, ChunkHash, Object, RunArchive};
 use super::error::{IndexError, Result};
 
 /// A look-up decodes one leaf, which takes a few microseconds at this size.
 const LEAF_BYTES: usize = 1536;
 const FANOUT: usize = 128;
 const CHECKSUM_BYTES: usize = 8;
+/// A stub begins with the hashes of its object's chunks, in blocks of so many.
+pub const HASHES_PER_BLOCK: u64 = 128;
 const WRITE_BYTES: usize = 1 << 20;
 /// A long file is synced as it grows, so that the log's own syncs never wait behind gigabytes of it.
 const SYNC_BYTES: u64 = 8 << 20;
@@ -120,7 +122,8 @@ pub enum Medium {
     File(Arc<dyn DiskFile>),
     /// A file that is opened for each read. There may be more stubs than the process has descriptors.
     Stub(PathBuf),
-    Archive(Arc<RunArchive>, Object),
+    /// An object, and its stub if that has the hashes of its chunks.
+    Archive(Arc<RunArchive>, Object, Option<Box<Source>>),
 }
 
 /// The same, with the name by which a failure is reported.
@@ -149,10 +152,21 @@ impl Source {
                 .ok_or_else(|| self.damaged()),
             Medium::File(file) => read(&|into| file.read_at(offset, into)),
             Medium::Stub(path) => read(&|into| File::open(path)?.read_exact_at(into, offset)),
-            Medium::Archive(archive, object) => {
-                Ok(archive.read(&self.name, *object, offset, len as usize)?.into())
+            Medium::Archive(archive, object, stub) => {
+                let expected =
+                    |nth| stub.as_ref().map(|stub| stub.chunk_hash(nth, object.chunks())).transpose();
+                Ok(archive.read(&self.name, *object, (offset, len as usize), expected)?.into())
             }
         }
+    }
+
+    /// The hash that a stub has for one of so many chunks.
+    fn chunk_hash(&self, nth: u64, chunks: u64) -> Result<ChunkHash> {
+        let bytes = |hashes: u64| hashes * CHUNK_HASH_BYTES as u64 + CHECKSUM_BYTES as u64;
+        let (block, within) = (nth / HASHES_PER_BLOCK, nth % HASHES_PER_BLOCK);
+        let len = bytes(chunks.saturating_sub(nth - within).min(HASHES_PER_BLOCK)) as u32;
+        let place = Place { offset: block * bytes(HASHES_PER_BLOCK), len };
+        self.block(place, |hashes| hashes.as_chunks().0.get(within as usize).copied())
     }
 
     /// Decodes a block, if it passes its checksum.

@@ -355,6 +355,87 @@ fn a_run_is_archived_over_a_narrow_link() {
     RunArchive::new(Arc::new(Narrow(FaultyDisk::new(0)))).upload("run", &*file, &|| false).unwrap();
 }
 
+/// Four stubs of a hundred entries each, and the objects of those.
+fn stubs(index: &TempDir) -> (RunFolder, Vec<Arc<Run>>, Vec<std::path::PathBuf>) {
+    let (folder, mut runs) = (with_archive(index), Vec::new());
+    for entries in log(400, &mut SeededRng::seed_from_u64(7)).chunks(100) {
+        let run = filed(&folder, &[run_after(&runs, entries)]);
+        let Medium::File(file) = &run.source.medium else { unreachable!() };
+        let object = folder.archive.as_ref().unwrap().upload(&run.source.name, &**file, &|| false).unwrap();
+        folder.file(&run.extent, |sink| run.write_stub(object, sink, &|| false)).unwrap();
+        runs.push(folder.run(&run.source.name).unwrap().into());
+    }
+    let objects = std::fs::read_dir(index.path().join("archive")).unwrap().map(|file| file.unwrap().path());
+    let objects = Vec::from_iter(objects.filter(|path| !path.ends_with(epochal_archive::MARKER)));
+    let of =
+        |run: &Arc<Run>| objects.iter().find(|it| it.to_str().unwrap().contains(&run.source.name)).cloned();
+    let objects = runs.iter().map(|run| of(run).unwrap()).collect();
+    (folder, runs, objects)
+}
+
+#[test]
+fn a_block_that_the_archive_has_changed_is_damage_although_its_checksum_is_good() {
+    let index = TempDir::new().unwrap();
+    let (_folder, runs, objects) = stubs(&index);
+    let mut bytes = std::fs::read(&objects[0]).unwrap();
+    let checksum = |body: &[u8]| xxhash_rust::xxh3::xxh3_64_with_seed(body, 0).to_le_bytes();
+    let len = (1..).find(|&len| checksum(&bytes[..len]) == bytes[len..len + 8]).unwrap();
+    bytes[len - 1] ^= 1;
+    let good = checksum(&bytes[..len]);
+    bytes[len..len + 8].copy_from_slice(&good);
+    std::fs::write(&objects[0], bytes).unwrap();
+    let first_block = |run: &Arc<Run>| {
+        let whole = (0..).find_map(|account| run.of_account(account).unwrap()).unwrap();
+        whole.source.bytes(super::table::Place { offset: 0, len: len as u32 + 8 }).is_ok()
+    };
+    assert_eq!([&runs[0], &runs[1]].map(first_block), [false, true]);
+}
+
+#[test]
+fn all_the_stubs_whose_objects_are_gone_are_found_at_once() {
+    let index = TempDir::new().unwrap();
+    let (folder, runs, objects) = stubs(&index);
+    [0, 2].into_iter().for_each(|nth| std::fs::remove_file(&objects[nth]).unwrap());
+    assert_eq!(folder.orphaned_stubs().unwrap(), [0, 2].map(|nth| runs[nth].source.name.clone()));
+}
+
+#[test]
+fn the_runs_of_another_network_are_set_aside_at_once_and_those_of_an_unknown_one_are_not() {
+    let index = TempDir::new().unwrap();
+    stubs(&index);
+    let runs_under = |network| {
+        RunFolder::claim(index.path(), epochal_protocol::NetworkId([network; 32])).unwrap();
+        RunFolder::open(index.path(), None).unwrap().names(Series::Log).unwrap().len()
+    };
+    assert_eq!([1, 1, 2].map(runs_under), [4, 4, 0]);
+}
+
+#[test]
+fn a_small_file_between_large_ones_goes_to_the_archive_in_its_turn_and_the_newest_does_not() {
+    let (mut shelf, file) =
+        (Shelf::new(Series::Log), epochal_storage::Disk::create(&FaultyDisk::new(0), "all").unwrap());
+    for (start, bytes) in (1..).zip([900, 10, 900, 10]) {
+        let mut run = RunWriter::new(extent(start..start + 1), Sink::default()).finish().unwrap();
+        (run.bytes, run.source.medium) = (bytes, Medium::File(file.clone()));
+        shelf.add(Arc::new(run));
+    }
+    assert!(std::iter::from_fn(|| shelf.claim_for_archive(500)).map(|run| run.range().start).eq([1, 2, 3]));
+}
+
+#[test]
+fn a_run_that_the_archive_has_already_is_not_sent_again() {
+    let (archive, file) =
+        (FaultyDisk::new(0), epochal_storage::Disk::create(&FaultyDisk::new(0), "run").unwrap());
+    file.write_at(0, &[7; 1000]).unwrap();
+    let upload = || {
+        RunArchive::new(Arc::new(archive.clone())).upload("run", &*file, &|| false).unwrap();
+        archive.changes()
+    };
+    let first = upload();
+    assert_eq!(upload(), first);
+    assert!(archive.corrupt(&archive.objects().unwrap()[0].0, 5) && upload() > first);
+}
+
 #[test]
 fn a_hole_that_cannot_be_filled_is_tried_ever_more_seldom_and_the_next_at_once() {
     let began = Instant::now();

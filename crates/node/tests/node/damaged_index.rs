@@ -39,6 +39,8 @@ fn an_index_of_a_longer_log_is_not_served_and_is_built_again() {
     lines_through(&given_up, 5);
     given_up.halt();
     fs::rename(given_up.home.path().join("statements"), solo.home.path().join("statements")).unwrap();
+    // The two nodes are of different networks, which that file would give away at once.
+    fs::remove_file(solo.home.path().join("statements/network")).unwrap();
 
     solo.start();
     pay(&solo, 0..1, 1);
@@ -237,5 +239,24 @@ fn runs_in_the_archive_are_served_wait_out_its_outage_and_are_made_again_if_it_l
     fs::remove_file(&lost[0]).and_then(|()| fs::write(&lost[1], "cut")).unwrap();
     solo.start();
     assert_eq!(all_through(&solo, 6), served);
-    await_stubs();
+    // Lost runs that are neighbours are made again as one, so the runs are told by their ranges.
+    let stubs_reach = || {
+        let (mut runs, objects) =
+            (fs::read_dir(files[0].parent()?).ok()?.flatten().collect::<Vec<_>>(), objects());
+        runs.sort_by_key(|run| run.file_name());
+        runs.iter().try_fold(1, |reached, run| {
+            let name = run.file_name().into_string().ok()?;
+            let Some(range) = name.strip_prefix("log-") else { return Some(reached) };
+            let (first, end) = range.split_once('-')?;
+            let object = objects.iter().find(|object| object.to_string_lossy().contains(&name))?;
+            let (whole, stub) = (fs::read(object).ok()?, fs::read(run.path()).ok()?);
+            (first.parse() == Ok(reached) && whole != b"cut" && whole != stub)
+                .then(|| end.parse::<u64>().ok())?
+        })
+    };
+    let is_done = (0..600).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        stubs_reach() == Some(7)
+    });
+    assert!(is_done, "{:?}", objects());
 }
