@@ -13,3 +13,5 @@
 **Cost.** That one call goes to each of the profile's endpoints at once, and waits for half of them.
 
 **Test.** `lying::one_endpoint_cannot_deny_an_account_or_change_its_currency`.
+
+The tester's script added `api_url` to a file that now has it already, so its nodes did not start. A copy that replaces the line showed the bug before the fix, and not after.

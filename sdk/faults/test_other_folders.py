@@ -2,12 +2,13 @@
 
 import shutil
 from dataclasses import replace
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
 from epochal import reference_of
 
-from clients import Client, Command
+from clients import Answer, Client, Command
 from network import PAYEE, PAYER, Net, running
 from test_outbox import OWN_REFERENCE, TRANSFER, file_of, position_of
 
@@ -100,3 +101,20 @@ def test_a_key_that_the_outbox_has_for_another_network_is_in_doubt(payer: Client
     assert (answer.verdict, f"{file.parent.name}/{file.name}" in answer.said) == ("unknown", True)
     file.unlink()
     position_of(payer, "rent")
+
+
+def test_a_key_is_refused_for_another_fixed_expiry_of_a_hold(net: Net, command: Command) -> None:
+    """S5001. The second host has signed another expiry, and has not sent it."""
+
+    def hold(host: Command, days: int, options: str = "") -> Answer:
+        expiry = (today + timedelta(days)).strftime("%Y-%m-%dT00:00:00Z")
+        return host.run(f"{line} --idempotency-key order --expires-at {expiry} {options}")
+
+    line, today = TRANSFER.replace("transfer", "hold"), datetime.now(UTC)
+    second, third = (Command(net.profile(name)) for name in ("second", "third"))
+    assert hold(second, 3, "--sign-to hold.json").verdict == "done"
+    first = hold(command, 5)
+    assert (first.verdict, hold(second, 5)) == ("done", first)
+    assert [hold(host, 3).verdict for host in (command, second, third)] == ["reused"] * 3
+    relative = [command.run(f"{line} --idempotency-key other --expires-at 1h") for _ in range(2)]
+    assert (relative[0].verdict, relative[1]) == ("done", relative[0])

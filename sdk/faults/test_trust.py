@@ -143,3 +143,12 @@ def test_the_receipt_of_a_holds_expiry_verifies_after_a_close(net: Net, command:
     close_the_epoch(net)
     assert verify(receipt) == ""
     assert "forged" in verify(replace(receipt, entry=replace(receipt.entry, time=1)))
+
+
+def test_no_read_is_older_than_a_receipt_that_was_verified(net: Net, command: Command) -> None:
+    """S5011. Every later read asks for the position in this file."""
+    assert command.run("balance 0").verdict == "done"
+    paid = net.run("transfer --from 0 --to 1 --amount 1minor")
+    command.profile.with_name("receipt.json").write_text(json.dumps(paid))
+    assert command.run("receipt verify receipt.json").position == paid["position"]
+    assert json.loads(command.profile.with_suffix(".seen").read_text())[2] >= paid["position"]

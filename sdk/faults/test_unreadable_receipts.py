@@ -16,6 +16,8 @@ from machine import free_ports, wait_until
 from clients import Client, Command
 from network import EPOCHAL, PAYEE, PAYER, Net, serving
 from test_import import BANK, import_keys, pay_untagged, store_untagged
+from test_ledger_keys import is_called_off
+from test_other_folders import sign_for_later
 from test_outbox import TRANSFER, position_of
 
 
@@ -69,6 +71,22 @@ def test_a_credential_that_only_pays_is_not_stopped_by_its_clients_proof(net: Ne
         list_paying_credential(net)
     with serving_by_token(net, payer):
         position_of(payer, "rent")
+
+
+def test_a_key_whose_sequence_went_to_a_proof_is_paid_or_called_off(
+    net: Net, payer: Client, command: Command
+) -> None:
+    """S5010. The credential may not read the receipt that has its sequence."""
+    with serving(net.home):
+        positions = [net.run(TRANSFER)["position"] for _ in range(2)]
+        sign_for_later(command, "rent", "tax")
+        for position in positions:
+            net.run(f"return {position} --prove-only")
+        list_paying_credential(net)
+    with serving_by_token(net, payer):
+        assert position_of(payer, "rent") == position_of(command, "rent")
+        assert command.run("void --idempotency-key tax").verdict == "done"
+        assert is_called_off(payer, "tax")
 
 
 def lose_history(net: Net) -> int | None:

@@ -23,6 +23,8 @@ use crate::{Failure, Kind};
 const KEPT: usize = 64;
 /// How many balances of one list are read at once.
 const READS_AT_ONCE: usize = 4096;
+/// How long a call of an outbox may outlast its timeout, so that a step which has timed out can say why.
+const LAST_WORD: Duration = Duration::from_secs(1);
 
 pub enum Answer {
     Value(Vec<u8>),
@@ -71,7 +73,10 @@ impl Calls {
                 let operation = with_digest(decode(&operation)?, text_digest);
                 let once =
                     async move { outbox.submit(&client, &idempotency_key, &operation, until, timeout).await };
-                return Ok(Answer::Receipt(self.aside.run(once).await?));
+                // The outbox gives the whole timeout to each of its steps, and a host promises it for the call.
+                let ended = tokio::time::timeout(timeout + LAST_WORD, self.aside.run(once)).await;
+                let late = "the time ran out, so the idempotency key may have paid or may yet; call again with the same key";
+                return Ok(Answer::Receipt(ended.map_err(|_| Kind::Unknown.because(late))??));
             }
             Call::Receipt(id) => {
                 return Ok(client.receipt(id, timeout).await?.map_or(Answer::Value(vec![]), Answer::Receipt));

@@ -50,8 +50,10 @@ impl Core {
                 }
             };
             let mut builder = Builder::new_current_thread();
-            let runtime =
-                builder.enable_all().thread_name("epochal").on_thread_start(watch.clone()).build()?;
+            builder.enable_all().thread_name("epochal").on_thread_start(watch.clone());
+            // Tokio panics if it has no thread for blocking work and can start none, so one is started now, and none ends.
+            let runtime = builder.thread_keep_alive(Duration::from_secs(u32::MAX.into())).build()?;
+            runtime.spawn_blocking(|| ());
             let parts = Parts { inbox, queue: queue.clone(), client: client.clone() };
             std::thread::Builder::new().name("epochal-core".into()).spawn(move || {
                 watch();

@@ -5,8 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use epochal_input::Amount;
 use epochal_protocol::{
-    AccountId, CounterTransfer, Exchange, HoldId, Operation, Position, Reference, Time, Transfer,
-    UNTIL_DEADLINE,
+    AccountId, CounterTransfer, Exchange, HoldId, Operation, Position, Reference, Transfer, UNTIL_DEADLINE,
 };
 
 use crate::details::DetailsArgs;
@@ -14,7 +13,7 @@ use crate::output::Output;
 use crate::payee::Payee;
 use crate::sending::SigningArgs;
 use crate::session::Session;
-use crate::values::{parse_deadline, parse_payment, parse_reference};
+use crate::values::{Expiry, parse_payment, parse_reference};
 
 #[derive(clap::Args)]
 pub struct HoldArgs {
@@ -35,8 +34,8 @@ pub struct HoldArgs {
     expires_in: Duration,
     /// When the hold ends, however late it reaches the log: a time such as 2027-01-31T17:00:00Z, or a duration from now. It takes
     /// protocol version 4
-    #[arg(long, value_name = "WHEN", value_parser = parse_deadline, conflicts_with_all = ["expires_in", "deadline"])]
-    expires_at: Option<Time>,
+    #[arg(long, value_name = "WHEN", value_parser = Expiry::parse, conflicts_with_all = ["expires_in", "deadline"])]
+    expires_at: Option<Expiry>,
     #[command(flatten)]
     counter: CounterArgs,
     #[command(flatten)]
@@ -75,7 +74,8 @@ impl HoldArgs {
         let Self { from, to, mut signing, .. } = self;
         ensure!(self.expires_in.as_secs() > 0, "a hold lasts from 1 second to 7 days");
         let to = to.paid_from(from, &mut signing).await?;
-        signing.deadline = self.expires_at.or(signing.deadline);
+        signing.deadline = self.expires_at.map(|it| it.time).or(signing.deadline);
+        signing.is_deadline_a_term = self.expires_at.is_some_and(|it| it.duration.is_none());
         let amount = signing.network.minor_units(from, self.amount).await?;
         let transfer = Transfer { from, to, amount, reference: signing.reference(self.reference, 0) };
         let counter = self.counter.read(&signing).await?;

@@ -4,9 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use epochal_client::{Code, Error, now};
+use epochal_client::{Code, Error, Seen, now};
 use epochal_node::outcome_name;
-use epochal_protocol::{CommitProof, LightClient, Receipt, RequestId, Sender, Sequence, TrustError, codec};
+use epochal_protocol::{
+    CommitProof, LedgerHead, LightClient, Receipt, RequestId, Sender, Sequence, TrustError, codec,
+};
 use serde_json::{Value, json};
 
 use crate::exit::NoStatus;
@@ -131,7 +133,13 @@ async fn verify_online(receipt: Receipt, session: &Session) -> Result<Receipt> {
     let why = match light_client.verify(&receipt.commit_proof, now()) {
         Err(TrustError::Retired { proven }) => format!("epoch {proven} has closed"),
         Ok(_) if !is_caught_up => "too few nodes have caught up, so its epoch may have closed".into(),
-        _ => return verify(receipt, &light_client),
+        head => {
+            let LedgerHead { epoch, position, .. } = head?;
+            let verified = verify(receipt, &light_client)?;
+            // The session saves this, so no later read lacks what the receipt shows.
+            session.client.resume(Seen { epoch, position });
+            return Ok(verified);
+        }
     };
     let position = receipt.entry.position;
     let renewed = match receipt.entry.request() {

@@ -1,14 +1,20 @@
 //! Answers that have no proof. One endpoint may lag or lie, so such an answer counts only if [enough](crate::vouching) give it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use epochal_api::GetReceiptRequest;
+use epochal_protocol::RequestId;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 use crate::policy::Validator;
+use crate::transport::attempt::AttemptError;
+use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
-use crate::{Client, Error, limits};
+use crate::transport::unary;
+use crate::{Client, Code, Error, limits};
 
 /// What each endpoint has answered so far.
 pub(crate) struct Canvass<'a, T> {
@@ -56,5 +62,23 @@ impl Client {
             }
         }
         found
+    }
+
+    /// Whether enough endpoints to vouch say that this credential may not read that sequence's receipt.
+    pub(crate) async fn is_withheld(&self, id: RequestId, deadline: Duration) -> bool {
+        let ask = |endpoint: Arc<Endpoint>| async move {
+            let attempt = |connection: Arc<Connection>| async move {
+                let (sender, sequence) = (id.sender.to_string(), id.sequence.0);
+                let call = GetReceiptRequest { sender, sequence, ..Default::default() };
+                let problem = connection.api()?.get_receipt(call).await?.into_inner().problem;
+                match problem.as_ref().map(|it| it.code()) {
+                    Some(Code::Forbidden) => Ok(true),
+                    _ => AttemptError::if_any(problem).map(|()| false),
+                }
+            };
+            Ok(unary::call(&self.pool().only(&endpoint), deadline, attempt).await?.0)
+        };
+        let is_agreed = |found: &Canvass<bool>| found.is_agreed(|is_withheld| *is_withheld);
+        is_agreed(&self.canvass(ask, is_agreed).await)
     }
 }

@@ -75,6 +75,9 @@ pub struct SigningArgs {
     pub returnable: Option<Rc<Returnable>>,
     #[arg(skip)]
     pub unstated: Option<Unstated>,
+    /// Whether the deadline is part of the order, as a hold's fixed expiry is. Otherwise a rerun's may differ.
+    #[arg(skip)]
+    pub is_deadline_a_term: bool,
     /// The key once it is open, so that a passphrase is asked for once.
     #[arg(skip)]
     opened: OnceCell<SigningKey>,
@@ -151,6 +154,7 @@ impl SigningArgs {
             idempotency_key: self.idempotency_key.clone(),
             returnable: self.returnable.clone(),
             unstated: self.unstated,
+            is_deadline_a_term: self.is_deadline_a_term,
             ..Draft::new(sender, key, operation)
         };
         if let (Some(returnable), Some(sequence)) = (&self.returnable, self.sequence) {
@@ -269,6 +273,7 @@ pub struct Draft {
     is_harmless_twice: bool,
     returnable: Option<Rc<Returnable>>,
     unstated: Option<Unstated>,
+    is_deadline_a_term: bool,
 }
 
 impl Draft {
@@ -282,6 +287,7 @@ impl Draft {
             is_harmless_twice: false,
             returnable: None,
             unstated: None,
+            is_deadline_a_term: false,
         }
     }
 
@@ -335,6 +341,13 @@ impl Draft {
                 }
                 (Err(OutboxError::NeedsUpgrade(_)), _) if self.is_harmless_twice => {
                     outbox.request_without_tag(&session.client, key, operation, lost, session.timeout).await?
+                }
+                (Ok(stored), _) if self.is_deadline_a_term && stored.deadline() != *deadline => {
+                    // Another folder may have used the key first, for this very order.
+                    outbox.ask_ledger(&session.client, key, session.timeout).await?;
+                    let first = request(operation.clone()).await?;
+                    ensure!(first.deadline() == *deadline, OutboxError::KeyReused(first));
+                    first
                 }
                 (result, _) => result?,
             });

@@ -13,7 +13,7 @@ use crate::durable::{read_if_any, replace_privately};
 use crate::imported::{UNREAD, sequence_imported_by};
 use crate::record_lock::lock_timeout;
 use crate::signer::sign_tagged;
-use crate::{Client, Error, Sequences, VerifiedReceipt};
+use crate::{Client, Code, Error, Sequences, VerifiedReceipt};
 
 impl Client {
     /// The receipt that a [repeated](Outcome::Repeated) request's points to, or an [import's](crate::import_operation). Any other
@@ -179,7 +179,8 @@ impl Outbox {
                 Err(Error::SequenceTaken(taker)) if *taker.request() == stored => {
                     return Ok(client.first_receipt(*taker, timeout).await?);
                 }
-                Err(Error::SequenceTaken(_)) => {}
+                // A credential that only pays may not read every receipt, and the void below needs none.
+                Err(Error::SequenceTaken(_) | Error::Declined { code: Code::Forbidden, .. }) => {}
                 answer => return Ok(client.first_receipt(answer?, timeout).await?),
             }
         }

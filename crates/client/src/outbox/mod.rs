@@ -248,10 +248,39 @@ impl Outbox {
                 failed => failed,
             };
         }
-        self.conclude(client, idempotency_key, request, result, timeout).await.map_err(|error| match error {
+        let ended = async {
+            if !self.is_overtaken_unseen(client, request, &result, timeout).await {
+                return self.conclude(client, idempotency_key, request, result, timeout).await;
+            }
+            let operation = operation_of(request);
+            let again =
+                self.request(client, idempotency_key, &operation, None, Some(request), timeout).await?;
+            self.conclude(client, idempotency_key, &again, client.submit(&again, timeout).await, timeout)
+                .await
+        };
+        Box::pin(ended).await.map_err(|error| match error {
             OutboxError::Call(error) => error,
             error => unknown(error),
         })
+    }
+
+    /// Whether the request's sequence went to a proof or a netted set, whose receipt a credential that only pays may not read. Its
+    /// tag makes it safe to sign again. But a liar could hide a void so, and enough endpoints must therefore say the same.
+    async fn is_overtaken_unseen(
+        &self,
+        client: &Client,
+        request: &Request,
+        answer: &Result<VerifiedReceipt, Error>,
+        timeout: Duration,
+    ) -> bool {
+        let id = request.id();
+        request.tag().is_some()
+            && is_forbidden(answer)
+            && client
+                .sequences(id.sender, timeout)
+                .await
+                .is_ok_and(|used| id.sequence < used.next.max(used.floor))
+            && client.is_withheld(id, timeout).await
     }
 
     /// The request that the folder has under the key. If there is none, it is signed and stored first.
@@ -305,7 +334,10 @@ impl Outbox {
         // receipt, until the ledger has been asked about the rest.
         if let Some(stored) = &stored
             && (stored.tag().is_some() && self.is_guarded(idempotency_key, operation).is_ok_and(|it| it)
-                || client.receipt(stored.id(), timeout).await?.is_some())
+                || match client.receipt(stored.id(), timeout).await {
+                    withheld if is_forbidden(&withheld) => false,
+                    taker => taker?.is_some(),
+                })
         {
             return Ok(Some(stored.clone()));
         }
@@ -333,8 +365,13 @@ impl Outbox {
         request: &Request,
         timeout: Duration,
     ) -> Result<Request, SignError> {
-        let operation = request.details().into_iter().fold(request.operation(), |bare, it| bare.with(*it));
-        self.sign(Some(idempotency_key), request.id().sequence, &operation, request.deadline(), timeout)
+        self.sign(
+            Some(idempotency_key),
+            request.id().sequence,
+            &operation_of(request),
+            request.deadline(),
+            timeout,
+        )
     }
 
     /// As [`Self::request`], for a caller that has read the sender's sequences itself. It asks the ledger nothing, so call
@@ -570,6 +607,15 @@ impl Outbox {
         lock_exclusively(&lock, timeout.saturating_sub(began.elapsed()))?;
         work()
     }
+}
+
+/// With its details.
+fn operation_of(request: &Request) -> Operation {
+    request.details().into_iter().fold(request.operation(), |bare, it| bare.with(*it))
+}
+
+fn is_forbidden<T>(answer: &Result<T, Error>) -> bool {
+    matches!(answer, Err(Error::Declined { code: Code::Forbidden, .. }))
 }
 
 fn unknown(reason: impl ToString) -> Error {

@@ -2,7 +2,9 @@
 
 import asyncio
 import os
+import sys
 import threading
+import weakref
 from collections.abc import Coroutine, Iterable, Iterator
 from typing import Any, Self, TypeVar
 
@@ -12,6 +14,7 @@ from .client import DEADLINE, AsyncClient
 from .codec import require
 from .directory import Directory
 from .entry import Entry
+from .errors import OutcomeUnknown
 from .operations import Operation, PaymentId, ProvePayment
 from .outbox import Outbox
 from .profile import Profile
@@ -30,8 +33,11 @@ class _Connection:
 
     def __init__(self, profile: Profile, deadline: float) -> None:
         self.loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self.loop.run_forever, name="epochal", daemon=True)
+        self._thread = threading.Thread(target=_serve, args=[self.loop], name="epochal", daemon=True)
         self._thread.start()
+        # The thread would otherwise keep the loop of a client that was dropped.
+        self._end = weakref.finalize(self, _end_loop, self.loop, os.getpid())
+        self._end.atexit = False
         try:
             self.client = self.wait(AsyncClient.connect(profile, deadline))
         except BaseException:
@@ -39,6 +45,9 @@ class _Connection:
             raise
 
     def wait(self, call: Coroutine[Any, Any, T]) -> T:
+        if sys.is_finalizing():
+            call.close()
+            raise OutcomeUnknown("the program is exiting, so the client's thread no longer runs")
         future = asyncio.run_coroutine_threadsafe(call, self.loop)
         try:
             return future.result()
@@ -47,9 +56,18 @@ class _Connection:
 
     def stop(self) -> None:
         self.wait(self.loop.shutdown_asyncgens())
-        self.loop.call_soon_threadsafe(self.loop.stop)
+        self._end()
         self._thread.join()
-        self.loop.close()
+
+
+def _serve(loop: asyncio.AbstractEventLoop) -> None:
+    loop.run_forever()
+    loop.close()
+
+
+def _end_loop(loop: asyncio.AbstractEventLoop, process: int) -> None:
+    if process == os.getpid():
+        loop.call_soon_threadsafe(loop.stop)
 
 
 _CONNECTING: dict[int, threading.Lock] = {}
@@ -65,7 +83,7 @@ class Client:
     """
 
     def __init__(self, profile: Profile, deadline: float = DEADLINE) -> None:
-        self._profile, self._deadline = profile, deadline
+        self._profile, self._deadline = profile._anchored(), deadline
         self._connection, self._pid = _Connection(profile, deadline), os.getpid()
 
     def _connected(self, deadline: float | None = None) -> AsyncClient:
@@ -184,7 +202,8 @@ class Client:
 
     def close(self) -> None:
         """Call it once no other call is in progress."""
-        if self._pid == os.getpid() and not self._connection.loop.is_closed():
+        # While the program exits, its threads no longer run. The client then ends with the process.
+        if not sys.is_finalizing() and self._pid == os.getpid() and not self._connection.loop.is_closed():
             self._wait(self._connection.client.close())
             self._connection.stop()
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from .certificates import CertifiedCheckpoint
@@ -12,6 +12,10 @@ if TYPE_CHECKING:
 
 class EpochalError(Exception):
     """The base of every error that this package raises."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # Pools of processes pickle errors. The default passes `args` to `__init__`, which may take others.
+        return type(self).__new__, (type(self), *self.args), vars(self)
 
 
 class Malformed(EpochalError, ValueError):

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from .codec import U32, Hash, decode, encode, require
@@ -37,6 +37,11 @@ class Profile:
     follow_committee: bool = True
     """Whether to use the endpoints that the ledger lists too. They are kept beside the trust file."""
 
+    def _anchored(self) -> "Profile":
+        """The same with files that stay where they are, if the program changes its folder."""
+        trust_file, ca_file = (Path(it).absolute() if it else None for it in (self.trust_file, self.ca_file))
+        return replace(self, trust_file=trust_file, ca_file=ca_file)
+
     def open_key(self, secret: str | None = None) -> SigningKey:
         """Opens the profile's key, as `epochal.open_key` does."""
         if self.key is None:
@@ -46,7 +51,7 @@ class Profile:
     @classmethod
     def read(cls, path: str | os.PathLike[str]) -> "Profile":
         """Reads an `epochal.toml`, such as the one that `epochal localnet` writes."""
-        read = compute(Function.READ_PROFILE, path_of(path))
+        read = compute(Function.READ_PROFILE, path_of(Path(path).absolute()))
         settings, client, key = decode(tuple[_SETTINGS, U32 | None, str | None], read)
         endpoints, digest, trust_file, token, ca_file, follow_committee = settings
         return cls(

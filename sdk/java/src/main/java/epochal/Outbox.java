@@ -10,6 +10,7 @@ import epochal.ledger.Operation;
 import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -74,6 +75,14 @@ public final class Outbox {
     }
 
     private Receipt submit(String idempotencyKey, Operation operation, Optional<Instant> deadline) throws IOException {
+        // Earlier releases wrote a question mark for half a character, so such a key is in doubt and not malformed.
+        String written = new String(idempotencyKey.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+        if (!written.equals(idempotencyKey)) {
+            throw new OutcomeUnknownException(
+                    "the idempotency key has half a character, so it is not used. Release 0.4.0 and earlier took it"
+                            + " for \"" + written + "\", so use that key only if one of them may have paid this order",
+                    null);
+        }
         Message call =
                 Call.SUBMIT_ONCE.with().path(folder).hash(client.network()).value(Sender.class, sender);
         if (key instanceof SecretKey secret) {

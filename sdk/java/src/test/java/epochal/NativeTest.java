@@ -139,6 +139,19 @@ class NativeTest {
         }
     }
 
+    /** S5005. Cutting a text makes such keys, and UTF-8 would give them all the same bytes. */
+    @Test
+    void keysWithHalfACharacterDoNotCountAsOne() throws Exception {
+        Localnet net = Localnet.get();
+        try (Client client = net.connect()) {
+            Outbox outbox = client.outbox(folder, net.key, PAYER);
+            String whole = UUID.randomUUID() + Character.toString(0x20BB7);
+            String cut = whole.substring(0, whole.length() - 1);
+            assertThrows(OutcomeUnknownException.class, () -> outbox.transfer(cut, 0, 1, 1));
+            assertTrue(outbox.transfer(whole, 0, 1, 1).isDone());
+        }
+    }
+
     /** Each loader has its own copy of the library, and an ordinary record lock would let both into the outbox. */
     @Test
     void twoClassLoadersPayAndKeepEachOtherOutOfAnOutbox() throws Exception {
