@@ -128,7 +128,7 @@ def waived(net: Net) -> Iterator[None]:
 
 @pytest.mark.usefixtures("waived")
 def test_a_new_folder_takes_a_key_after_a_waiver_of_history(payer: Client) -> None:
-    assert payer.pay("rent").verdict == "done"
+    assert payer.pay("rent", timeout=5).verdict == "done"
 
 
 @pytest.mark.protocol(2)
@@ -147,7 +147,7 @@ def test_an_import_ends_although_history_is_missing_and_frees_no_key(net: Net, p
         found = import_keys(net, f"{old.outbox} --timeout 5s --give-up 100")
         assert (found["settled"], found["unknown"]) == (1, 1)
         assert (position_of(payer, "rent"), payer.pay("wages", timeout=5).verdict) == (rent, "unknown")
-        assert (payer.pay("tax").verdict, net.paid()) == ("done", before + 100)
+        assert (payer.pay("tax", timeout=5).verdict, net.paid()) == ("done", before + 100)
 
 
 @pytest.mark.protocol(2)

@@ -130,14 +130,3 @@ def client(localnet: Localnet) -> Iterator[epochal.Client]:
             for url in localnet.profile.endpoints
         )
         yield client
-
-
-def assert_unknown(call: Callable[[], object], words: str) -> None:
-    """The call never gets an answer, and says why. Its short deadline may pass before it has heard why."""
-
-    def has_heard() -> bool:
-        with pytest.raises(epochal.OutcomeUnknown) as unknown:
-            call()
-        return re.search(words, str(unknown.value)) is not None
-
-    wait_until(has_heard, f"an error with the words {words!r}")

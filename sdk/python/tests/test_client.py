@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Behaviour, Json, Serve, assert_unknown
+from conftest import Behaviour, Json, Serve
 from vectors import VECTORS, blob
 
 import epochal
@@ -94,7 +94,8 @@ def test_one_of_two_endpoints_cannot_stop_a_client(serve: Serve) -> None:
 
 def test_a_deadline_gives_unknown_and_the_reason(serve: Serve) -> None:
     with Client(Profile([serve(validator("receipt with another outcome"))], GENESIS)) as client:
-        assert_unknown(lambda: client.submit(REQUEST, deadline=1), "safe to resend.*certified root")
+        with pytest.raises(epochal.OutcomeUnknown, match="safe to resend.*certified root"):
+            client.submit(REQUEST, deadline=10)
         # The head above the forged receipt is a true one, and the first of its epoch.
         assert client.seen == 11
 
@@ -155,18 +156,19 @@ def test_a_true_receipt_counts_only_for_its_own_request(serve: Serve) -> None:
         signer = epochal.Signer(client.light_client.network, epochal.SecretKey(bytes(32)), REQUEST.sender, 0)
         with pytest.raises(epochal.SequenceTaken):
             client.submit(signer.void(REQUEST.sequence))
-        assert_unknown(
-            lambda: client.submit(signer.void(REQUEST.sequence + 1), deadline=1), "another sequence"
-        )
+        with pytest.raises(epochal.OutcomeUnknown, match="another sequence"):
+            client.submit(signer.void(REQUEST.sequence + 1), deadline=10)
 
 
 def test_a_true_answer_to_another_question_is_no_answer(serve: Serve) -> None:
     with Client(Profile([serve(validator("balance in epoch 1"))], GENESIS)) as client:
         client.seen = client.balance(1).position + 1
-        assert_unknown(lambda: client.balance(1, deadline=1), "older")
+        with pytest.raises(epochal.OutcomeUnknown, match="older"):
+            client.balance(1, deadline=10)
     with Client(Profile([serve(validator("page in epoch 1"))], GENESIS)) as client:
         assert [entry.position for entry in client.log(2, limit=3)] == [2, 3, 4]
-        assert_unknown(lambda: client.log(1, deadline=1), "elsewhere")
+        with pytest.raises(epochal.OutcomeUnknown, match="elsewhere"):
+            client.log(1, deadline=10)
 
 
 def test_retired_keys_prove_nothing_once_anyone_shows_the_close(serve: Serve) -> None:

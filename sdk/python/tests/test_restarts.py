@@ -7,7 +7,8 @@ import uuid
 from dataclasses import replace
 from pathlib import Path
 
-from conftest import Json, Localnet, Serve, assert_unknown
+import pytest
+from conftest import Json, Localnet, Serve
 from test_client import GENESIS, REQUEST, TRUE_HISTORY, validator
 
 import epochal
@@ -51,8 +52,8 @@ def test_a_replayed_balance_is_refused_after_a_restart(serve: Serve, tmp_path: P
     assert json.loads((tmp_path / "epochal.seen").read_text()) == [network, 1, stale.position]
     # The note of a command that could not write the file.
     (tmp_path / f"epochal.seen-{network[:16]}-1-{stale.position + 1}").touch()
-    with start("balance in epoch 1") as client:
-        assert_unknown(lambda: client.balance(1, deadline=3), "older")
+    with start("balance in epoch 1") as client, pytest.raises(epochal.OutcomeUnknown, match="older"):
+        client.balance(1, deadline=10)
 
 
 def test_the_command_and_the_sdk_share_the_position(localnet: Localnet, tmp_path: Path) -> None:
@@ -72,7 +73,8 @@ def test_a_receipt_is_withheld_until_its_position_can_be_saved(serve: Serve, tmp
     with Client(
         Profile([serve(validator("receipt in epoch 1"))], GENESIS, tmp_path / "epochal.trust")
     ) as client:
-        assert_unknown(lambda: client.submit(REQUEST, deadline=3), "cannot write")
+        with pytest.raises(epochal.OutcomeUnknown, match="cannot write"):
+            client.submit(REQUEST, deadline=10)
         obstacle.rmdir()
         assert client.submit(REQUEST).entry.position == 3
 
