@@ -25,6 +25,7 @@ mod kills;
 mod last_release;
 mod limits;
 mod lone_endpoint;
+mod names;
 mod netted;
 mod orders;
 mod other_network;
