@@ -345,7 +345,8 @@ fn a_gateway_with_another_client_key_gets_the_settlement_account_only_on_the_ope
 
     bank.epochal(&format!("member register-client {} --as 4 --key operator.key", key.trim()));
     until("the new client has the account", || {
-        second.apply(options);
+        // It fails until the bank's own node has the registration.
+        _ = command::run(&second.folder, &format!("bank apply {options}"));
         listed()["members"] != before
     });
 }

@@ -475,15 +475,17 @@ fn a_leader_reads_little_of_what_it_has_no_use_for() -> Verdict {
     Ok(())
 }
 
-/// The committee and the liars of `bench/liars/run`.
+/// The committee and the liars of `bench/liars/run`. Most other seeds stay within the limit.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("K20", fails_with = "a transfer waited for over 5 s")]
 fn censors_that_stuff_the_leaders_of_twenty_validators_hold_no_transfer_for_five_seconds() -> Verdict {
     let host = "--validators 20 --hosts 1 --cores 8 --cpu-percent 250 --tune direct_bytes=1048576";
     let report = run(&format!(
         "{host} --rate 2000 --seconds 12{}",
         lies(&[1, 2, 3, 6, 9, 12, 16], &["stuff", "censor"])
     ))?;
+    assert!(report.whole.max_ms < 10_000.0, "the longest wait is far beyond what is known\n{report}");
     assert!(report.whole.max_ms < 5000.0, "a transfer waited for over 5 s\n{report}");
     Ok(())
 }

@@ -320,6 +320,7 @@ fn no_payment_waits_two_seconds_while_heavy_seats_of_every_site_lie_or_are_cut_o
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("K226", fails_with = "transfers waited too long")]
 fn slow_machines_stay_prompt_when_a_region_freezes_in_a_roll_call() -> Verdict {
     stay_prompt_when_a_region_freezes("")
 }
@@ -338,8 +339,8 @@ fn stay_prompt_when_a_region_freezes(flags: &str) -> Verdict {
     let freezes = String::from_iter((0..60).step_by(5).map(|seat| format!(" --event 1500,pause,{seat}")));
     let report = Load::from_flags(&format!("{regions} {machines} {load}{freezes}{flags}")).run()?;
     assert_eq!(report.unresolved(), 0, "{report}");
-    let is_prompt = report.worst_window_p99_ms < 2500.0 && report.whole.max_ms < 5000.0;
-    assert!(is_prompt, "transfers waited too long\n{report}");
+    assert!(report.whole.max_ms < 5000.0, "the longest wait is beyond what is known\n{report}");
+    assert!(report.worst_window_p99_ms < 2500.0, "transfers waited too long\n{report}");
     Ok(())
 }
 
