@@ -30,7 +30,6 @@ use crate::events::pruning::Pruner;
 use crate::events::stream::Stream;
 use crate::events::{Cursor, Event, Events, Selection};
 use crate::import::Importer;
-use crate::json::ids::Ids;
 use crate::key_file;
 use crate::ledger::{Ledger, TIMEOUT, too_few_answers};
 use crate::metrics::Metrics;
@@ -338,10 +337,6 @@ impl Gateway {
 
     pub(crate) fn network(&self) -> NetworkId {
         self.ledger().client().network().id()
-    }
-
-    pub(crate) fn ids(&self) -> Ids {
-        Ids(self.network())
     }
 
     pub(crate) fn iso_settings(&self) -> &IsoSettings {

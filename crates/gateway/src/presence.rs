@@ -334,7 +334,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn so_does_the_reset_of_a_stream() {
+    async fn the_reset_of_a_stream_counts_before_the_server_has_read_it() {
         for more in [&[][..], PING] {
             assert!(is_confirmed(HTTP2_CALL, more, false).await);
             assert!(!is_confirmed(HTTP2_CALL, more, true).await);

@@ -8,6 +8,7 @@ use std::fmt::Display;
 use epochal_protocol::{HoldId, NetworkId, PaymentId};
 
 use crate::error::Error;
+use crate::gateway::Gateway;
 use crate::json::input::{field, number};
 
 #[derive(Clone, Copy)]
@@ -15,6 +16,12 @@ pub struct Ids(pub NetworkId);
 
 /// What an id names in this network, and why it may have been meant for an earlier one.
 pub type Read<T> = (T, Option<Error>);
+
+impl Gateway {
+    pub(crate) fn ids(&self) -> Ids {
+        Ids(self.network())
+    }
+}
 
 impl Ids {
     pub fn show(self, id: impl Display) -> String {

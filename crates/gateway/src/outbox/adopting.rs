@@ -9,9 +9,9 @@ use tokio::time::sleep;
 
 use super::Outbox;
 use super::blocks::{BLOCK, claim_of};
-use super::denials::Sight;
 use super::flight::{End, Flight, Group, Stage};
 use super::journal::{Row, row_key};
+use super::readings::Sight;
 use crate::error::Error;
 use crate::ledger::{TIMEOUT, demand_a_waiver, is_missing};
 use crate::order::Grouping;

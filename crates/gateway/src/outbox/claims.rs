@@ -19,7 +19,7 @@ use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::blocks::{BLOCK, Blocks, REACH, claim_of, first_from};
-use super::denials::Sight;
+use super::readings::Sight;
 use crate::error::Error;
 use crate::key_file::KeyFile;
 use crate::ledger::TIMEOUT;

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::denials::Sight;
+use super::readings::Sight;
 use crate::error::Error;
 use crate::presence::Presence;
 use crate::signed::{Draft, Keyed, Signed};

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{Time, codec};
 use tokio::sync::{mpsc, oneshot};
 
-use super::denials::Sight;
 use super::flight::Flight;
+use super::readings::Sight;
 use crate::error::Error;
 use crate::presence::Presence;
 use crate::signed::{Keyed, Signed};

@@ -18,7 +18,7 @@
 //! | `batches`, `errands` | payments that share a request, and requests that are no orders |
 //! | `journal`, `adopting` | the pending orders in the store |
 //! | `finding`, `probes` | look-ups, and how often those of one key may stop its order |
-//! | `denials` | the look-ups of gateways on other stores |
+//! | `denials`, `readings` | the look-ups of gateways on other stores |
 //! | `times` | the log's lines about slow orders |
 
 mod adopting;
@@ -32,6 +32,7 @@ mod finding;
 mod flight;
 mod journal;
 mod probes;
+mod readings;
 mod sending;
 mod times;
 mod vetting;
@@ -48,13 +49,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::claims::Claims;
-use self::denials::Denials;
 use self::dispatch::Journey;
 pub use self::errands::Ran;
 pub use self::finding::Certainty;
 use self::flight::{End, Flight, Flights, Seat};
 use self::journal::Journal;
 use self::probes::Probes;
+use self::readings::Denials;
 use crate::error::Error;
 use crate::key_file::KeyFile;
 use crate::ledger::{Ledger, TIMEOUT};
