@@ -4,7 +4,7 @@ Each bug has one entry, which says how it showed, its cause, the fix, the test a
 
 To find a bug by its name:
 
-- **If the number in its name is above 200,** as in G903, it has a file in [bugs/](bugs) that begins with that name.
+- **If the number in its name is above 200,** as in G903, it has a file in [bugs/](bugs) that begins with that name, or with its twin's. The exception is a bug of 0.4.0 that is still open, with a number from 5000 to 5999. Most of those have only their row in the known issues.
 - **Otherwise** search the table below. The entries from 230 on were found by attacking the earlier fixes.
 
 [The index](README.md) has the designs that came from fixing bugs, under their subjects.

@@ -1,7 +1,7 @@
 # What failed
 
 This page collects the designs that lost, the guesses that were wrong and the targets that were missed. Read it before you try one of them again.
-It covers the work for release 0.4.0, and the most instructive cases from before. Each figure is from the entry that it links to, and many are of a single run.
+It covers the work for releases 0.4.0 and 0.5.0, and the most instructive cases from before. Each figure is from the entry that it links to, and many are of a single run.
 
 ## Designs that lost
 
@@ -107,12 +107,13 @@ These are the misses as their entries left them. [The performance page](../docs/
 
 ## What was left unfinished
 
-[The known issues](../docs/reference/known-issues.md) list the open bugs that have a marked test. Entries [2863](2863-remainders-with-no-marked-test.md) and [3003](3003-remainders-with-no-marked-test.md) list the faults that had none when they were written, and [3280](3280-checking-the-gateways-promises.md) and [3320](3320-the-remainders-settled.md) say what became of most.
-These still have no marked test:
+[The known issues](../docs/reference/known-issues.md) list the open bugs, with a marked test and without. Entries [2863](2863-remainders-with-no-marked-test.md) and [3003](3003-remainders-with-no-marked-test.md) list the faults that had none when they were written, and [3280](3280-checking-the-gateways-promises.md) and [3320](3320-the-remainders-settled.md) say what became of most.
+These are left of them, and still have no marked test:
 
 - The long delays of [3200](3200-a-thousand-deployed.md) and [3202](3202-the-final-design-on-many-machines.md), which show only on many machines.
-- What [Q1101](bugs/Q1101-a-whole-node-that-went-down.md) left. After a waiver, and with an outbox lost, an import can be misled about a gap, and an old key can then pay twice.
 - A test of the second site that stalled once in about 150 runs ([3370](3370-testing-a-newcomers-first-term.md)).
 - Three small faults of [3260](3260-checking-the-promises-of-version-4.md): the archive's first segments, a gateway that slows while PostgreSQL holds a snapshot, and an error of `standby admit` that hides its cause.
+
+The finds of [3401](3401-testing-the-scheme-and-the-deployment.md) are nearly all open, and so are many of the bugs that testers found in 0.4.0.
 
 [2301](2301-attempts-at-four-stalls.md) has the attempts at four stalls, none of which was kept.

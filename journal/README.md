@@ -21,7 +21,8 @@ An entry's number shows which release it led to. Entries name a release by its c
 | Below 1000 | 0.1.0 | 1b93e7e4, or "the first release" |
 | 1000 to 1699 | 0.2.0 | 02233261 |
 | 1700 to 2499 | 0.3.0 | 486dc0ef |
-| From 2500 | 0.4.0 | |
+| 2500 to 2999 | 0.4.0 | 2f0f3bd6 |
+| From 3000 | 0.5.0 | |
 
 Entries before 074 may use the project's earlier words: *liar* for a Byzantine validator, *copy* for state sync, *stripe* for a shard,
 *seal* for a commit proof, *statement* for a ledger head, *Trust* for the light client, *round* for a QC's latency, and *wait* for
@@ -292,6 +293,7 @@ Within a subject, the oldest entry comes first. Add a new one at the end of its 
 | 3050 | [Why a replay was slower than the live log](3050-a-replay-slower-than-the-log.md) | |
 | 3240 | [Where a newcomer's time goes on a busy log](3240-a-newcomer-on-a-busy-log.md) | |
 | 3375 | [Testing packed chunks, and a leader's first second](3375-testing-packed-chunks-and-early-earning.md) | K1151 |
+| 3420 | [History counts only if it leads to the head](3420-history-counts-only-if-it-leads-to-the-head.md) | |
 
 ## Statements and feeds
 
@@ -388,6 +390,10 @@ Within a subject, the oldest entry comes first. Add a new one at the end of its 
 | 2780 | [Gateways share no lock](2780-gateways-share-no-lock.md) | |
 | 2781 | [Key books](2781-key-books.md) | |
 | 2905 | [Trying to make a key pay twice](2905-trying-to-make-a-key-pay-twice.md) | |
+| 3430 | [An order is signed only once its connection has been asked](3430-asking-the-connection.md) | |
+| 3431 | [A probe names its store](3431-a-probe-names-its-store.md) | |
+| 3450 | [Under a key, exit status 1 takes proof](3450-a-no-takes-proof.md) | |
+| 3451 | [Payments that no outbox has](3451-payments-that-no-outbox-has.md) | |
 
 ## The gateway, and ISO 20022
 
@@ -449,6 +455,8 @@ Within a subject, the oldest entry comes first. Add a new one at the end of its 
 | 2762 | [One arena stays](2762-one-arena-stays.md) | **Superseded** by [3082](3082-an-entry-node-waits-for-memory.md), which has four arenas |
 | 3161 | [A bank from one file](3161-a-bank-from-one-file.md) | |
 | 3170 | [Testing a bank's deployment, and its gateway as a service](3170-testing-a-banks-deployment.md) | Measured |
+| 3410 | [What changed after 0.4.0 goes in protocol version 5](3410-protocol-version-5.md) | |
+| 3411 | [One set of rights for each credential](3411-one-set-of-rights-for-each-credential.md) | |
 
 ## Testing
 
@@ -501,6 +509,8 @@ Within a subject, the oldest entry comes first. Add a new one at the end of its 
 | 3260 | [Checking the promises of protocol version 4 from outside](3260-checking-the-promises-of-version-4.md) | Measured |
 | 3281 | [An hour of a deployed network, through gateways](3281-an-hour-through-gateways.md) | Measured |
 | 3300 | [Upgrading whole banks with the real programs, and building the release](3300-upgrading-whole-banks.md) | Measured. U1101 |
+| 3400 | [The checks run in stages](3400-checks-in-stages.md) | |
+| 3401 | [Testing the scheme, the follower and a bank's deployment](3401-testing-the-scheme-and-the-deployment.md) | Most of its finds are open |
 
 ## Where the replaced designs are
 
