@@ -110,7 +110,7 @@ fn split(Parsed { name, document, business_headers, doubt }: Parsed) -> Result<M
     let members = groups::assign(kind, &groups, bodies)?;
     check_totals(kind, &head, &members)?;
 
-    let business_header = business_headers.last();
+    let header = Header::of(business_headers.last(), &head);
     let objection = business_headers
         .iter()
         .try_for_each(|header| verdicts::check(kind, Part::BusinessHeader, header))
@@ -119,24 +119,53 @@ fn split(Parsed { name, document, business_headers, doubt }: Parsed) -> Result<M
         .and_then(|()| rules::check_message(kind, &head, &business_headers, members.len()))
         .err();
     let shared = take_shared(&mut head);
-    let common = shared.iter().chain([&head]).map(xml::size).sum::<usize>();
+    let agents = header.agents.iter().flatten().map(|agent| &agent.element);
+    let common = shared.iter().chain([&head]).chain(agents).map(xml::size).sum::<usize>();
     let sizes = Vec::from_iter(groups.iter().map(Group::size));
     let copied = members.iter().map(|member| common + member.group.map_or(0, |index| sizes[index]));
     if copied.sum::<usize>() > MAX_COPIED_BYTES {
         return Err(Flaw::new(&*head.children[0].name, "it is too long for so many transactions"));
     }
-    let frame = Frame { kind, name, head, business_header, shared, groups, doubt, objection };
+    let frame = Frame { kind, name, head, header, shared, groups, doubt, objection };
     let transactions = members.into_iter().enumerate().map(|(index, member)| frame.read(index, member));
     Ok(Message { kind, transactions: transactions.collect() })
 }
 
+/// What each transaction gets from the business header. That is searched only once, since it may be long.
+struct Header {
+    /// One for each of the [`PARTIES`] that has a BIC.
+    agents: [Option<Agent>; 2],
+    has_addressee_without_bic: bool,
+}
+
+struct Agent {
+    name: &'static str,
+    element: Element,
+    /// Whether only an `AnyBIC` names it.
+    is_organisation: bool,
+}
+
+impl Header {
+    fn of(business_header: Option<&Element>, head: &Element) -> Self {
+        let agents = PARTIES.map(|(party, name)| {
+            // A recall and its answer name their banks in their assignment.
+            let party = head.get("GrpHdr").and(business_header)?.get(party)?;
+            let element = Bic::new(party.text_at(BANK).or(party.text_at(ORGANISATION))?).agent(name);
+            Some(Agent { name, element, is_organisation: party.get(BANK).is_none() })
+        });
+        let addressee = business_header.and_then(|header| header.get("To"));
+        let lacks_bic = |party: &Element| party.get(BANK).or(party.get(ORGANISATION)).is_none();
+        Self { agents, has_addressee_without_bic: addressee.is_some_and(lacks_bic) }
+    }
+}
+
 /// All that a message says outside its transactions.
-struct Frame<'a> {
+struct Frame {
     kind: Kind,
     /// With its version.
     name: String,
     head: Element,
-    business_header: Option<&'a Element>,
+    header: Header,
     /// What the group header said for each transaction.
     shared: Vec<Element>,
     groups: Vec<Group>,
@@ -144,7 +173,7 @@ struct Frame<'a> {
     objection: Option<Flaw>,
 }
 
-impl Frame<'_> {
+impl Frame {
     fn read(&self, index: usize, member: Member) -> Result<Transaction, Box<Refused>> {
         let (kind, layout) = (self.kind, self.kind.layout());
         let Member { mut body, group, is_whole } = member;
@@ -181,13 +210,11 @@ impl Frame<'_> {
                 .and_then(|()| rules::check_transaction(kind, &self.head, &body));
             consistent.err().map(place)
         });
-        let addressee = self.business_header.and_then(|header| header.get("To"));
         let envelope = Envelope {
             doubt: self.doubt.clone().map(Box::new),
             objection: objection.map(Box::new),
             control_sum: group.filter(|_| is_whole).and_then(Group::control_sum).cloned().map(Box::new),
-            is_payee_in_doubt: kind.is_payment()
-                && addressee.is_some_and(|party| party.get(BANK).or(party.get(ORGANISATION)).is_none()),
+            is_payee_in_doubt: kind.is_payment() && self.header.has_addressee_without_bic,
             organisations,
         };
         Ok(Transaction { kind, uetr, head: self.head.clone(), body, envelope })
@@ -206,12 +233,10 @@ impl Frame<'_> {
         {
             mandate.children = vec![Element::new("DrctDbtMndt").with_all(mandate.children.drain(..))];
         }
-        // A recall and its answer name their banks in their assignment.
-        let header = self.business_header.filter(|_| self.head.get("GrpHdr").is_some());
-        PARTIES.map(|(party, agent)| {
-            let party = header?.get(party).filter(|_| body.get(agent).is_none())?;
-            shape.fill(body, [Bic::new(party.text_at(BANK).or(party.text_at(ORGANISATION))?).agent(agent)]);
-            party.get(BANK).is_none().then_some(agent)
+        self.header.agents.each_ref().map(|agent| {
+            let agent = agent.as_ref().filter(|agent| body.get(agent.name).is_none())?;
+            shape.fill(body, [agent.element.clone()]);
+            agent.is_organisation.then_some(agent.name)
         })
     }
 }

@@ -218,7 +218,8 @@ pub fn write_round(element: &Element, out: &mut String, more: impl FnOnce(&mut S
 
 /// Roughly the bytes that an element takes.
 pub fn size(element: &Element) -> usize {
-    2 * element.name.len() + element.text.len() + element.children.iter().map(size).sum::<usize>()
+    let currency = element.currency.as_ref().map_or(0, |it| it.len());
+    2 * element.name.len() + currency + element.text.len() + element.children.iter().map(size).sum::<usize>()
 }
 
 /// Whether XML has no way to write a character.

@@ -214,6 +214,22 @@ fn deep_nesting_and_details_that_inflate_without_end_are_refused() {
 }
 
 #[test]
+fn what_each_transaction_gets_from_outside_the_document_is_short_however_long_that_was() {
+    let (long, transfers) = ("A".repeat(100_000), (0..200).map(|nth| transfer(&uetr(nth), "1.00", A, B)));
+    let message = pacs008("M-1", &Vec::from_iter(transfers));
+    for outside in [format!("<AppHdr><{long}/></AppHdr>"), format!("<?xml version='1.0' encoding='{long}'?>")]
+    {
+        for transaction in Message::read((outside + &message).as_bytes()).unwrap().transactions {
+            let length = transaction.unwrap().pack().unwrap_err().to_string().len();
+            assert!(length < 2000, "each transaction has a flaw of {length} bytes");
+        }
+    }
+    let header = format!("<AppHdr><To>{}</To></AppHdr>", agent("FIId", &long));
+    let flaw = Message::read((header + &message).as_bytes()).map(drop).unwrap_err().flaw;
+    assert_eq!(flaw.to_string(), "GrpHdr: it is too long for so many transactions");
+}
+
+#[test]
 fn a_long_transaction_is_compressed_and_one_that_still_cannot_fit_is_refused() {
     let invoices = |count| with_remittance((0..count).map(|nth| format!("Invoice {}", &uetr(nth)[..8])));
     let long = read(invoices(300)).unwrap();
