@@ -381,12 +381,6 @@ impl Gateway {
         self.0.stream.catch_up_for(caller).await
     }
 
-    /// Waits until the directory has every change that is final now. No message is rejected on an older copy.
-    pub(crate) async fn refresh_directory(&self) -> Result<(), Error> {
-        self.catch_up().await?;
-        self.ledger().directory_through(self.ledger().client().seen()).await.map(drop)
-    }
-
     /// Whether the stream has caught up once, and the ledger has answered since.
     pub(crate) fn is_following(&self) -> bool {
         let progress = self.0.stream.progress.borrow();

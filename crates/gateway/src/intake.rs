@@ -235,7 +235,12 @@ impl<'a> Call<'a> {
         let Self { gateway, caller, name, .. } = *self;
         caller.check_may_order()?;
         let (ledger, stream, tags) = (gateway.ledger(), gateway.stream(), gateway.outbox().tags());
-        Drafter { ledger, stream, tags, caller, key: name, tag: self.key.tag }.draft(order).await
+        let draft =
+            Drafter { ledger, stream, tags, caller, key: name, tag: self.key.tag }.draft(order).await?;
+        if let (Some(terms), Some(details), false) = (draft.terms, &order.details, name.starts_with(SHARED)) {
+            Box::pin(crate::iso::take_uetr(gateway, caller, terms, details)).await?;
+        }
+        Ok(draft)
     }
 
     /// The order may have been sound when it was first given, and an error would then say that it was never sent.

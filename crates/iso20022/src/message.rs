@@ -216,6 +216,7 @@ impl Frame {
             control_sum: group.filter(|_| is_whole).and_then(Group::control_sum).cloned().map(Box::new),
             is_payee_in_doubt: kind.is_payment() && self.header.has_addressee_without_bic,
             organisations,
+            was_named: false,
         };
         Ok(Transaction { kind, uetr, head: self.head.clone(), body, envelope })
     }

@@ -4,8 +4,7 @@ use std::io::Write;
 
 use epochal_protocol::limits::MAX_DETAILS_BYTES;
 use epochal_protocol::{BusinessDays, Currency, Time, is_reason};
-use flate2::Compression;
-use flate2::write::GzEncoder;
+use flate2::{Compression, GzBuilder};
 
 use crate::components::value_of;
 use crate::element::Element;
@@ -44,6 +43,8 @@ pub(crate) struct Envelope {
     pub is_payee_in_doubt: bool,
     /// The agents that only an `AnyBIC` of that header names.
     pub organisations: [Option<&'static str>; 2],
+    /// Whether the gateway gave it its UETR.
+    pub was_named: bool,
 }
 
 /// The paths at which a later transaction gives a payment's ids, and those ids.
@@ -110,6 +111,7 @@ impl Transaction {
     /// Writes a UETR into one that lacks it. So all that is sealed has one, and its reader need not know how it came by it.
     pub fn name(&mut self, uetr: Uetr) {
         assert!(self.uetr.replace(uetr).is_none(), "a transaction keeps the UETR that it came with");
+        self.envelope.was_named = true;
         match self.body.get_mut("PmtId") {
             Some(ids) => {
                 let place = ids.children.iter().take_while(|id| id.name != "ClrSysRef").count();
@@ -119,6 +121,11 @@ impl Transaction {
                 self.kind.layout().shape.fill(&mut self.body, [Element::leaf("OrgnlUETR", uetr.to_string())])
             }
         }
+    }
+
+    /// Whether it came with no UETR, and has been named since.
+    pub fn was_named(&self) -> bool {
+        self.envelope.was_named
     }
 
     /// What it says that cannot be carried out, such as that it is only an advice.
@@ -151,6 +158,11 @@ impl Transaction {
         let text = self.head.text_at(self.kind.layout().stamp[1])?;
         let has_zone = text.split_once('T')?.1.contains(['Z', '+', '-']);
         epochal_input::parse_time(text).ok().filter(|_| has_zone)
+    }
+
+    /// A payment's `TxId`, or another transaction's own id such as `RtrId`, unless it says that it has none.
+    pub fn own_id(&self) -> Option<&str> {
+        self.given_id(self.kind.layout().id)
     }
 
     /// The id at a path within the transaction, unless it says that it has none.
@@ -338,6 +350,9 @@ impl Transaction {
     }
 
     /// The details to seal: its XML, which is compressed with gzip only if it must be, so that any tool can read most.
+    ///
+    /// How well a text compresses shows what it says, and every validator sees the length of a seal. So whatever is compressed is
+    /// filled up to the most that details may have.
     pub fn pack(&self) -> Result<Vec<u8>, Flaw> {
         if let Some(doubt) = self.envelope.objection.as_ref().or(self.envelope.doubt.as_ref()) {
             return Err(*doubt.clone());
@@ -356,13 +371,19 @@ impl Transaction {
         if xml.len() > MAX_UNPACKED_BYTES {
             return too_long(xml.len(), "as XML", MAX_UNPACKED_BYTES);
         }
-        let mut encoder = GzEncoder::new(Vec::new(), Compression::best());
-        let packed =
-            encoder.write_all(&xml).and_then(|()| encoder.finish()).expect("memory takes every write");
-        if packed.len() > MAX_DETAILS_BYTES {
-            too_long(packed.len(), "compressed", MAX_DETAILS_BYTES)
-        } else {
-            Ok(packed)
-        }
+        let bare = gzip(&xml, GzBuilder::new());
+        let packed = match MAX_DETAILS_BYTES.checked_sub(bare.len()) {
+            None => return too_long(bare.len(), "compressed", MAX_DETAILS_BYTES),
+            Some(0) => bare,
+            // Every reader of gzip passes over a comment, which a zero byte ends.
+            Some(spare) => gzip(&xml, GzBuilder::new().comment(vec![b' '; spare - 1])),
+        };
+        assert_eq!(packed.len(), MAX_DETAILS_BYTES, "all compressed details have one length");
+        Ok(packed)
     }
+}
+
+fn gzip(text: &[u8], header: GzBuilder) -> Vec<u8> {
+    let mut encoder = header.write(Vec::new(), Compression::best());
+    encoder.write_all(text).and_then(|()| encoder.finish()).expect("memory takes every write")
 }

@@ -240,6 +240,15 @@ fn a_long_transaction_is_compressed_and_one_that_still_cannot_fit_is_refused() {
 }
 
 #[test]
+fn the_length_of_a_long_transaction_does_not_show_whether_one_value_repeats_another() {
+    let [right, wrong] = ["FR1420041010050500013M02606", "NL1726598173645091827354091"].map(|guess| {
+        let lines = (0..200).map(|_| "Invoice for goods and services".into()).chain([guess.into()]);
+        read(with_remittance(lines)).unwrap().pack().unwrap().len()
+    });
+    assert_eq!(right, wrong);
+}
+
+#[test]
 fn a_users_text_stays_text() {
     let name = "</Nm><Nm>]]>&amp;\r";
     let sent = read(payment().replace("Anne Payée", "&lt;/Nm>&lt;Nm>]]&gt;&amp;amp;&#13;")).unwrap();

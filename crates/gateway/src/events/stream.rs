@@ -207,14 +207,6 @@ impl Stream {
         timeout(TIMEOUT, written.wait_for(is_stored)).await.map(drop).map_err(late)
     }
 
-    /// Waits until the stream has every event that another gateway has stored by now.
-    pub async fn draw_level_with_store(&self, caller: &Caller) -> Result<(), Error> {
-        if self.store.is_shared() && self.stored_horizon(caller).await? > self.horizon(caller).await? {
-            self.catch_up_for(caller).await?;
-        }
-        Ok(())
-    }
-
     /// The same as [`Self::horizon`], for the store alone.
     async fn stored_horizon(&self, caller: &Caller) -> Result<Cursor, Error> {
         let (feeds, unknown_from) = self.feeds_of(caller);

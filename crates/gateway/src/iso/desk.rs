@@ -10,7 +10,7 @@ use epochal_iso20022::{
     Bic, Flaw, Ids, Kind, Message, Reason, Stamp, State, Status, Transaction, UNSUPPORTED, Uetr, Unit,
 };
 use epochal_protocol::{
-    AccountId, Currency, Hold, Movement, MovementKind, PaymentId, Position, Reference, Time,
+    AccountId, Currency, Hold, MemberDirectory, Movement, MovementKind, PaymentId, Position, Reference, Time,
 };
 use foldhash::HashMap;
 use futures_util::{Stream, StreamExt, stream};
@@ -21,6 +21,7 @@ use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::{Cursor, Event, Selection};
 use crate::gateway::Gateway;
+use crate::iso::earlier::Earlier;
 use crate::iso::history::{Histories, History, Payment, Side};
 use crate::iso::rejections::rejected_before;
 
@@ -139,6 +140,7 @@ pub struct Desk {
     pub checked: Checked,
     pub histories: Histories,
     pub ids_indexed: LastUpdate,
+    pub earlier: Earlier,
 }
 
 impl Desk {
@@ -193,7 +195,7 @@ impl Desk {
         let (mut payments, mut plain) = (self.payments(uetr.reference(), Side::Payer).await?, None);
         payments.sort_by_key(|payment| !self.reaches(payment));
         for payment in payments {
-            if self.gateway.keeps(payment.hold.transfer.to).await? {
+            if payment.payee == payment.payer {
                 continue;
             }
             if Box::pin(self.told_ids(&payment)).await?.is_some() {
@@ -256,6 +258,12 @@ impl Desk {
         let (stream, after) = (self.gateway.stream(), Cursor::before_line(id));
         let page = stream.page(self.gateway.whole_bank(), Selection::All, after, 1).await?;
         Ok(page.events.iter().any(|event| event.id() == id && event.is_plain_transfer()))
+    }
+
+    /// The directory, no older than anything that the gateway has seen. No message is rejected on an older copy.
+    pub async fn directory(&self) -> Result<Arc<MemberDirectory>, Error> {
+        let ledger = self.gateway.ledger();
+        ledger.directory_through(ledger.client().seen()).await
     }
 
     pub async fn unit(&self, currency: Currency) -> Result<Unit, Error> {
@@ -343,7 +351,7 @@ impl Desk {
             return Err(message.flaw_in_amount("AM09", "it is not the hold's amount").into());
         }
         self.address(message, [transfer.from, transfer.to], When::At(payment.placed.position)).await?;
-        if message.objection().is_none() && unkept_limit(message, payment).is_none() {
+        if message.objection().is_none() && self.unkept_limit(message, payment).await?.is_none() {
             self.checked.remember(payment.placed.id(), message.ids());
         }
         Ok(())
@@ -352,7 +360,7 @@ impl Desk {
     /// The deadline that a payment's acceptance needs, if any. Fails if its own message says that it moves no money here.
     ///
     /// A gateway of an earlier release may have placed its hold, whatever the message said.
-    pub fn check_may_settle(&self, payment: &Payment) -> Result<Option<Time>, Stop> {
+    pub async fn check_may_settle(&self, payment: &Payment) -> Result<Option<Time>, Stop> {
         if self.checked.has(payment.placed.id()) {
             return Ok(None);
         }
@@ -361,7 +369,16 @@ impl Desk {
             let problem = format_args!("the payment cannot be accepted, so reject it: {objection}");
             return Err(Flaw::new("", problem).coded(UNSUPPORTED).into());
         }
-        Ok(unkept_limit(&sent, payment))
+        Ok(self.unkept_limit(&sent, payment).await?)
+    }
+
+    /// The time limit in a payment's message, if its hold lasts longer than that.
+    async fn unkept_limit(&self, message: &Transaction, payment: &Payment) -> Result<Option<Time>, Error> {
+        if message.text("SttlmTmReq").is_none() {
+            return Ok(None);
+        }
+        let days = &Box::pin(self.gateway.ledger().calendar.through(payment.placed.time)).await?.days;
+        Ok(message.requested_limit(days).ok().flatten().filter(|&limit| limit < payment.hold.expires))
     }
 
     /// The ids by which the caller knows a payment, and the flaw in its message if that is false. Returns `None` if it has no
@@ -397,47 +414,6 @@ impl Desk {
         match self.ids(payment).await {
             Err(_) if self.lacks_key(&payment.placed) => Ok(payment.unread_ids()),
             ids => ids,
-        }
-    }
-
-    /// Which of the payments with its UETR a message of the caller's is about.
-    ///
-    /// It goes by the banks that the message names, since a stranger can copy a payment's ids and amount. Those decide only if
-    /// one payment has them all and every other contradicts them, so that no slip picks a stranger's. It does not go by which
-    /// payment is still open, since the message may be a repetition.
-    pub async fn meant_by(
-        &self,
-        message: &Transaction,
-        mut payments: Vec<Payment>,
-    ) -> Result<Option<Payment>, Stop> {
-        if payments.len() < 2 {
-            return Ok(payments.pop());
-        }
-        let (mut delivered, mut undelivered) = (Vec::new(), None);
-        for payment in payments {
-            if self.fits_agents(message, &payment).await? {
-                match self.ids(&payment).await? {
-                    Some((_, None)) => delivered.push(payment),
-                    _ => _ = undelivered.get_or_insert(payment),
-                }
-            }
-        }
-        if delivered.len() < 2 {
-            return Ok(delivered.pop().or(undelivered));
-        }
-        let mut possible = Vec::new();
-        for payment in delivered {
-            if !self.contradicts(message, &payment).await? {
-                possible.push(payment);
-            }
-        }
-        match <[_; 1]>::try_from(possible) {
-            Ok([payment]) if self.has_all_of(message, &payment).await? => Ok(Some(payment)),
-            _ => {
-                let problem =
-                    "several banks have sent a payment with it, so name one by InstdAgt or OrgnlMsgId";
-                Err(Stop::Ambiguous(message.flaw("RC01", "OrgnlUETR", problem)))
-            }
         }
     }
 
@@ -495,7 +471,7 @@ impl Desk {
         if let Some(named) = message.given_id(ORIGINAL_MESSAGE)
             && payment.side == Side::Payee
             && message.about().is_none_or(Kind::is_payment)
-            && self.gateway.delivery_ids().line_in(named) != Ok(payment.placed.id())
+            && self.gateway.delivery_ids().delivery(named) != Some(payment.placed.id())
             && let Some(Ok(sent)) = self.left_in(&payment.placed)?
             && sent.ids().message.is_none_or(|(id, _)| id != named)
         {
@@ -536,7 +512,7 @@ impl Desk {
         }
         message.refer_to(&ids);
         if when == When::Now && !self.fits_agents(message, payment).await? {
-            self.gateway.refresh_directory().await?;
+            self.directory().await?;
         }
         self.check_agents(message, payment, when).await
     }
@@ -607,11 +583,6 @@ impl Desk {
             status => status,
         }
     }
-}
-
-/// The time limit in a payment's message, if its hold lasts longer than that.
-fn unkept_limit(message: &Transaction, payment: &Payment) -> Option<Time> {
-    message.requested_limit().ok()?.filter(|&limit| limit < payment.hold.expires)
 }
 
 /// What the ledger alone says of a payment.

@@ -10,8 +10,8 @@ use crate::error::Error;
 use crate::events::Event;
 use crate::iso::desk::{ORIGINAL_MESSAGE, Stop, stamp};
 use crate::iso::history::{Payment, Side};
-use crate::iso::naming::side_of;
-use crate::iso::rejections::{payment_key, rejected_before, return_key};
+use crate::iso::rejections::{payment_key, return_key};
+use crate::iso::resolving::side_of;
 use crate::iso::sender::{Fate, Sender, pending, status_of};
 use crate::order;
 
@@ -19,15 +19,18 @@ use crate::order;
 const OWN_IDS: [&str; 2] = ["OrgnlInstrId", "OrgnlTxId"];
 
 impl Sender {
-    pub async fn enquire(&self, message: Transaction) -> Result<Status, Stop> {
+    pub async fn enquire(&self, mut message: Transaction) -> Result<Status, Stop> {
+        self.name(&mut message).await?;
         if let Some(objection) = message.objection() {
             return Err(Stop::Ambiguous(objection.clone()));
         }
+        // A bank may give a message of its own an id that only looks like a delivery's.
+        let delivery = self.named_event(&message, self.desk.gateway.whole_bank()).await?.map(|it| it.id());
         if let Some(kind) = message.about().filter(|kind| !kind.is_payment()) {
-            return Box::pin(self.enquire_about_sequel(&message, kind)).await;
+            return Box::pin(self.enquire_about_sequel(&message, kind, delivery)).await;
         }
         let ids = Ids { uetr: Some(message.uetr()), ..Ids::default() };
-        let status = match self.named_delivery(&message) {
+        let status = match delivery {
             Some(line) => self.delivered_status(&message, line).await?,
             None => self.own_status(&message, ids.clone()).await?,
         };
@@ -40,7 +43,6 @@ impl Sender {
     /// The status of the payment with this id. A bank may also give a message of its own an id that looks like one.
     async fn delivered_status(&self, message: &Transaction, line: PaymentId) -> Result<Option<Status>, Stop> {
         let desk = &self.desk;
-        desk.gateway.catch_up().await?;
         for payment in self.candidates(message, Side::Payee).await? {
             if desk.fits_agents(message, &payment).await? && desk.has_all_of(message, &payment).await? {
                 return Ok(Some(desk.status(&payment).await?));
@@ -58,10 +60,10 @@ impl Sender {
         let order = match desk.gateway.status(&desk.caller, &key, self.wait()).await {
             Ok(None) => None,
             Ok(Some(order)) => Some(Ok(order)),
-            Err(Error::Ended(number)) => Some(Err(rejected_before(number))),
+            Err(Error::Ended(number)) => Some(Err(Fate::ended(number))),
             Err(error) => return Err(error.into()),
         };
-        desk.gateway.catch_up().await?;
+        self.renew().await?;
         if let Some(payment) = desk.sent_so_far(message.uetr()).await? {
             return self.placed_status(message, &payment).await;
         }
@@ -82,10 +84,10 @@ impl Sender {
                 };
                 (status, has_ids && message.addressee().is_none())
             }
-            Some(Err(flaw)) => {
+            Some(Err(fate)) => {
                 let has_terms =
                     message.addressee().is_some() || message.text("OrgnlTxRef/IntrBkSttlmAmt").is_some();
-                (Fate::Rejected(flaw).status_unless_done(ids)?, has_ids || has_terms)
+                (fate.status_unless_done(ids)?, has_ids || has_terms)
             }
         };
         if is_unsure {
@@ -139,7 +141,12 @@ impl Sender {
     }
 
     /// The status of a return, a recall or the answer to one. It has no UETR, since a status beside that is the payment's.
-    async fn enquire_about_sequel(&self, message: &Transaction, kind: Kind) -> Result<Status, Stop> {
+    async fn enquire_about_sequel(
+        &self,
+        message: &Transaction,
+        kind: Kind,
+        delivery: Option<PaymentId>,
+    ) -> Result<Status, Stop> {
         let (desk, given) =
             (&self.desk, Vec::from_iter(OWN_IDS.iter().filter_map(|path| message.given_id(path))));
         let ids = |own: Option<&str>| Ids {
@@ -149,19 +156,19 @@ impl Sender {
         };
         // A return that has not settled is known only by its key. This comes first, so that the events are no older.
         let mut unsettled = None;
-        if kind == Kind::Return && self.named_delivery(message).is_none() {
+        if kind == Kind::Return && delivery.is_none() {
             for &id in &given {
                 let key = return_key(message.uetr(), Some(id));
                 let fate = match desk.gateway.status(&desk.caller, &key, self.wait()).await {
                     Ok(order) => order.map(|order| Fate::Ordered(order.state)),
-                    Err(Error::Ended(number)) => Some(Fate::Rejected(rejected_before(number))),
+                    Err(Error::Ended(number)) => Some(Fate::ended(number)),
                     Err(error) => return Err(error.into()),
                 };
                 unsettled = unsettled.or(fate.zip(Some(id)));
             }
+            self.renew().await?;
         }
-        desk.gateway.catch_up().await?;
-        if let Some((event, own)) = self.sequel_meant_by(message, kind, &given).await? {
+        if let Some((event, own)) = self.sequel_meant_by(message, kind, delivery, &given).await? {
             let state = if kind == Kind::Return { State::Settled } else { State::Passed };
             return Ok(Status {
                 ids: ids(own.as_deref()),
@@ -188,10 +195,10 @@ impl Sender {
         &self,
         message: &Transaction,
         kind: Kind,
+        delivery: Option<PaymentId>,
         given: &[&str],
     ) -> Result<Option<(Event, Option<String>)>, Error> {
         let (desk, reference) = (&self.desk, message.uetr().reference());
-        let delivery = self.named_delivery(message);
         let side = match (side_of(message), delivery) {
             (own, None) => own,
             (Side::Payer, Some(_)) => Side::Payee,
@@ -203,7 +210,8 @@ impl Sender {
         });
         for payment in desk.payments(reference, side).await? {
             for event in events.iter().filter(|event| could_carry(event, kind, &payment)) {
-                let sent = Box::pin(desk.sequel(event, kind, &payment)).await?.map(|sent| sent.ids());
+                let sent = Box::pin(desk.sequel(event, kind, &payment)).await?;
+                let sent = sent.map(|it| Ids { transaction: it.own_id().map(String::from), ..it.ids() });
                 let is_named = match &sent {
                     // A return with no true message is delivered with one that is made from the ledger.
                     None => kind == Kind::Return && delivery.is_some(),

@@ -10,9 +10,11 @@ use epochal_iso20022::{Flaw, Ids, Uetr};
 use epochal_protocol::{Hold, HoldId, MemberId, MovementKind, PaymentId, Position, Reference, Transfer};
 use parking_lot::Mutex;
 
+use crate::caller::Caller;
 use crate::error::Error;
 use crate::events::{Cursor, Event, Selection};
 use crate::gateway::Gateway;
+use crate::iso::postings::Postings;
 
 /// Fewer events than this are read again each time. A payment has two, and a few more if it is recalled.
 const MIN_KEPT_EVENTS: usize = 32;
@@ -55,18 +57,22 @@ impl Side {
 /// A bank's first hold with sealed details that has a UETR, as one side saw it. Any later one from that bank is a duplicate.
 ///
 /// Another bank's is another payment. Otherwise whoever learnt a UETR early could use it up. For the same reason, the paying
-/// bank counts the first from each of its accounts.
+/// bank counts the first from each of its accounts to each bank. So it knows every payment that its payees may take for one.
 #[derive(Clone)]
 pub struct Payment {
     pub side: Side,
     /// The bank that placed the hold.
     pub payer: MemberId,
+    /// The bank of the account that is paid.
+    pub payee: MemberId,
     pub hold: Hold,
     pub placed: Arc<Event>,
     /// Its acceptance, rejection or expiry.
     pub end: Option<Arc<Event>>,
     /// The positions of the events that it [concerns](Self::concerns), in order.
     pub later: Arc<Vec<Position>>,
+    /// What has been read of the statuses that followed it. Its copies share that for as long as its history is kept.
+    pub postings: Arc<tokio::sync::Mutex<Postings>>,
 }
 
 impl Payment {
@@ -142,7 +148,8 @@ impl History {
             ledger.client().has_seen(event.position);
             let offer = match offer_in(&event) {
                 Some(hold) if event.sealed.is_some() && gateway.keeps(event.account).await? => {
-                    Some((hold, ledger.bank_of(hold.transfer.from).await?))
+                    let Transfer { from, to, .. } = hold.transfer;
+                    Some((hold, ledger.bank_of(from).await?, ledger.bank_of(to).await?))
                 }
                 _ => None,
             };
@@ -157,22 +164,24 @@ impl History {
                 }
             }
             let side = Side::of(&event);
-            let is_rival =
-                |earlier: &&Payment| side == Side::Payee || earlier.placed.account == event.account;
-            if let Some((hold, payer)) = offer
-                && !self
-                    .payments
-                    .iter()
-                    .filter(is_rival)
-                    .any(|earlier| (earlier.side, earlier.payer) == (side, payer))
+            let has_rival = |payer, payee| {
+                self.payments.iter().any(|earlier| {
+                    (earlier.side, earlier.payer, earlier.payee) == (side, payer, payee)
+                        && (side == Side::Payee || earlier.placed.account == event.account)
+                })
+            };
+            if let Some((hold, payer, payee)) = offer
+                && !has_rival(payer, payee)
             {
                 self.payments.push(Payment {
                     side,
                     payer,
+                    payee,
                     hold,
                     end: event.placed.is_none().then(|| event.clone()),
                     placed: event,
                     later: Arc::default(),
+                    postings: Arc::default(),
                 });
             }
         }
@@ -183,9 +192,10 @@ impl History {
 /// One task at a time reads on, and the others wait for it.
 type Shared = Arc<tokio::sync::Mutex<History>>;
 
-/// The long histories, by their references.
+/// The long histories, by their references. Each has the whole bank for which it was read, since an account that the bank gains
+/// brings earlier events.
 #[derive(Clone, Default)]
-pub struct Histories(Arc<Mutex<HashMap<Reference, Shared>>>);
+pub struct Histories(Arc<Mutex<HashMap<Reference, (Caller, Shared)>>>);
 
 impl Histories {
     /// Looks at a history, as far as the stream has come.
@@ -195,9 +205,8 @@ impl Histories {
         reference: Reference,
         look: impl FnOnce(&History) -> T,
     ) -> Result<T, Error> {
-        let page = |after, limit| {
-            gateway.stream().page(gateway.whole_bank(), Selection::Dealings(reference), after, limit)
-        };
+        let bank = gateway.whole_bank();
+        let page = |after, limit| gateway.stream().page(bank, Selection::Dealings(reference), after, limit);
         if !self.0.lock().contains_key(&reference) {
             let first = page(Cursor::default(), MIN_KEPT_EVENTS).await?;
             if first.events.len() < MIN_KEPT_EVENTS {
@@ -206,7 +215,7 @@ impl Histories {
                 return Ok(look(&history));
             }
         }
-        let mut history = self.keep(reference).lock_owned().await;
+        let mut history = self.keep(reference, bank).lock_owned().await;
         loop {
             let events = page(history.through, PAGE).await?.events;
             let is_last = events.len() < PAGE;
@@ -217,11 +226,14 @@ impl Histories {
         }
     }
 
-    fn keep(&self, key: Reference) -> Shared {
+    fn keep(&self, key: Reference, bank: &Caller) -> Shared {
         let mut kept = self.0.lock();
         if kept.len() >= MAX_KEPT && !kept.contains_key(&key) {
             kept.clear();
         }
-        kept.entry(key).or_default().clone()
+        match kept.get(&key) {
+            Some((read_for, history)) if read_for == bank => history.clone(),
+            _ => kept.entry(key).insert_entry((bank.clone(), Shared::default())).get().1.clone(),
+        }
     }
 }

@@ -278,7 +278,7 @@ async fn offered(
     if payments.is_empty() {
         return Err(Stop::NoAnswer("the store's index lacks an event".into()));
     }
-    // An answer may go to another gateway, which learns from the store that the UETR now fits several payments.
+    // An answer may go to a gateway of release 0.4.0, which learns only from the store that the UETR now fits several payments.
     if payments[0].placed.cursor != event.cursor {
         Box::pin(desk.gateway.stream().await_store(desk.gateway.whole_bank())).await?;
     }

@@ -4,12 +4,15 @@
 //! is worked out from the stream of events. So it survives whatever the core survives.
 
 mod desk;
+mod earlier;
 mod enquiring;
 mod history;
+mod in_json;
 mod inbox;
-mod naming;
+mod postings;
 pub(crate) mod rejections;
 mod reporting;
+mod resolving;
 mod returning;
 mod routes;
 mod rtgs;
@@ -19,4 +22,5 @@ mod sending;
 mod statements;
 mod transaction_ids;
 
+pub(crate) use in_json::take_uetr;
 pub use routes::{described, routes};

@@ -15,6 +15,8 @@ use crate::store::records::Records;
 /// The log has each code as its index here, so add new ones at the end.
 const CODES: [&str; 13] =
     ["NARR", "FF01", "AG01", "RC01", "CNOR", "NOOR", "AM01", "AM03", "AM05", "AM09", "AM12", "DT01", "AG03"];
+/// The number with which a hold that is given in JSON ends the key of the payment that it carries. It is no rejection.
+pub const TAKEN_IN_JSON: u8 = 200;
 const PAGE: usize = 10_000;
 /// The records in which release 02233261 kept its rejections.
 pub const SPACE: &str = "rejections";

@@ -6,11 +6,13 @@
 
 use epochal_iso20022::{Flaw, Kind, Posting, Reason, State, Status, Transaction};
 use epochal_protocol::{MovementKind, Position};
+use tokio::sync::MutexGuard;
 
 use crate::error::Error;
-use crate::events::Event;
+use crate::events::{Event, Selection};
 use crate::iso::desk::{Desk, Stop, When, proved_status, stamp};
 use crate::iso::history::{Payment, Side};
+use crate::iso::postings::Postings;
 use crate::iso::saying::{carrying, gist};
 use crate::iso::sender::{Sender, line, status_of};
 use crate::order::{self, Action, Payee};
@@ -19,6 +21,8 @@ use crate::order::{self, Action, Payee};
 pub const ACCEPTING: [&str; 6] = ["ACCP", "ACSP", "ACSC", "ACCC", "ACWC", "ACWP"];
 /// The codes that leave a hold open.
 const INTERIM: [&str; 3] = ["RCVD", "ACTC", "PDNG"];
+
+const PAGE: usize = 1000;
 
 /// The event that had ended a payment by then.
 fn end_by(payment: &Payment, when: When) -> Option<&Event> {
@@ -56,35 +60,52 @@ impl Desk {
         Ok((status, answer))
     }
 
-    /// The payee's last word by then on what it did with a settled payment, and that status.
-    async fn posting(&self, payment: &Payment, when: When) -> Result<Option<(Posting, Transaction)>, Error> {
-        let Some(accepted) = payment.acceptance() else { return Ok(None) };
-        let with_posting = |status: Option<Transaction>| status.and_then(|it| Some((it.posting()?, it)));
-        if payment.later.last().is_some_and(|&last| last > accepted.position) {
-            let (bank, transfer) = (self.gateway.whole_bank(), payment.hold.transfer);
-            for event in self.gateway.dealings_so_far(bank, transfer.reference).await?.iter().rev() {
-                if (event.movement.kind, event.movement.from) == (MovementKind::Message, Some(transfer.to))
+    /// A payment's postings, of which none is missing by then.
+    async fn postings<'a>(
+        &self,
+        payment: &'a Payment,
+        when: When,
+    ) -> Result<MutexGuard<'a, Postings>, Error> {
+        let (mut postings, transfer) = (payment.postings.lock().await, payment.hold.transfer);
+        let Some(accepted) = payment.acceptance() else { return Ok(postings) };
+        if postings.through.is_none() {
+            postings.add(accepted, self.answer_of(payment).await?);
+        }
+        let mut has_more = payment.later.last().is_some_and(|&last| last > accepted.position);
+        while let Some(after) = postings.through.filter(|it| has_more && When::At(it.position()) <= when) {
+            let (bank, selection) = (self.gateway.whole_bank(), Selection::Dealings(transfer.reference));
+            let events = self.gateway.stream().page(bank, selection, after, PAGE).await?.events;
+            has_more = events.len() == PAGE;
+            for event in &events {
+                let is_payees = (event.movement.kind, event.movement.from)
+                    == (MovementKind::Message, Some(transfer.to))
                     && event.account == payment.placed.account
-                    && payment.concerns(event)
-                    && event.position > accepted.position
-                    && When::At(event.position) <= when
-                    && let Some(found) =
-                        with_posting(Box::pin(self.sequel(event, Kind::Status, payment)).await?)
-                {
-                    return Ok(Some(found));
+                    && payment.concerns(event);
+                let status = if is_payees {
+                    Box::pin(self.sequel(event, Kind::Status, payment)).await
+                } else {
+                    Ok(None)
+                };
+                match status {
+                    Ok(status) => postings.add(event, status),
+                    // The rest of the page is read only for the sake of later calls.
+                    Err(_) if When::At(event.position) > when => return Ok(postings),
+                    Err(error) => return Err(error),
                 }
+                tokio::task::consume_budget().await;
             }
         }
-        Ok(with_posting(self.answer_of(payment).await?))
+        Ok(postings)
     }
 
     /// How a payment stands. The state and the reason's code are the ledger's, and the rest is from its messages.
     pub async fn full_status(&self, payment: &Payment) -> Result<Status, Error> {
         let (mut status, _) = self.outcome(payment).await?;
-        if payment.side == Side::Payer
-            && let Some((posting, report)) = Box::pin(self.posting(payment, When::Now)).await?
-        {
-            (status.state, status.reasons) = (State::Reported(posting), report.reasons());
+        if payment.side == Side::Payer {
+            let postings = Box::pin(self.postings(payment, When::Now)).await?;
+            if let Some(posting) = postings.last(|_| true) {
+                (status.state, status.reasons) = (State::Reported(posting), postings.reasons.clone());
+            }
         }
         Ok(status)
     }
@@ -107,9 +128,9 @@ impl Desk {
                 Ok(State::Reported(posting))
             }
             (Some(MovementKind::Accept | MovementKind::NetCredit), None) => {
-                match (code, self.posting(payment, when).await?) {
+                match (code, Box::pin(self.postings(payment, when)).await?.last(|at| When::At(at) <= when)) {
                     ("RJCT", _) => Err("the payment has settled, and only a pacs.004 gives it back"),
-                    ("PDNG", Some((open @ (Posting::Unposted | Posting::Blocked), _))) => {
+                    ("PDNG", Some(open @ (Posting::Unposted | Posting::Blocked))) => {
                         Ok(State::Reported(open))
                     }
                     _ => Err("the payment has settled, and only ACCC, ACWC, ACWP or BLCK can follow"),
@@ -157,7 +178,18 @@ impl Sender {
         if status.state == State::Rejected || is_plain_repeat {
             return Ok(status);
         }
-        let note = match Stop::verdict(Box::pin(self.pass_on_status(&mut message, &payment)).await)? {
+        let mut passing = Stop::verdict(Box::pin(self.pass_on_status(&mut message, &payment)).await)?;
+        // Another call may have changed the payment first. The payer's gateway judges a status as of its own entry, and so does this one.
+        if let Ok(Passing::Ordered(order::State::Done(logged))) = passing
+            && message.posting().is_none()
+        {
+            let now = self.renewed(payment).await?;
+            status = desk.status(&now).await?;
+            if let Err(why) = desk.may_report(&message, &now, When::At(logged.position)).await? {
+                passing = Err(message.flaw("FF01", "TxSts", why));
+            }
+        }
+        let note = match passing {
             Ok(Passing::Answered) => return Ok(status),
             Ok(Passing::Ordered(order::State::Pending)) => {
                 return Err(Stop::NoAnswer("it is being passed on".into()));

@@ -25,10 +25,11 @@ use crate::error::Error;
 use crate::gateway::Gateway;
 use crate::http::Problem;
 use crate::iso::desk::{Checked, Desk, LastUpdate};
+use crate::iso::earlier::Earlier;
 use crate::iso::history::Histories;
 use crate::iso::inbox::{self, Inbox, Part};
-use crate::iso::sender::{Sender, Terms};
-use crate::iso::statements;
+use crate::iso::sender::Terms;
+use crate::iso::{sending, statements};
 use crate::json::accounts::Period;
 use crate::json::events::Page;
 use crate::json::input::{self, Named, Options, field, optional};
@@ -50,7 +51,7 @@ fn declared() -> (Router<Gateway>, OpenApi) {
 
 /// The paths under `/v1/iso20022`.
 pub fn routes() -> Router<Gateway> {
-    declared().0.layer(Extension((Checked::default(), Histories::default(), LastUpdate::default())))
+    declared().0.layer(Extension(<(Checked, Histories, LastUpdate, Earlier)>::default()))
 }
 
 pub fn described() -> OpenApi {
@@ -61,13 +62,15 @@ impl FromRequestParts<Gateway> for Desk {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Error> {
-        let (checked, histories, ids_indexed) = parts.extensions.remove().expect("the routes add it");
+        let (checked, histories, ids_indexed, earlier) =
+            parts.extensions.remove().expect("the routes add it");
         Ok(Self {
             gateway: gateway.clone(),
             caller: Caller::from_request_parts(parts, gateway).await?,
             checked,
             histories,
             ids_indexed,
+            earlier,
         })
     }
 }
@@ -146,7 +149,7 @@ async fn send_iso20022(
     let kind = message.kind;
     let each = message.transactions.iter();
     subject.set_message(kind, each.map(|it| it.as_ref().map_or_else(|it| it.ids.uetr, |it| it.ids().uetr)));
-    let statuses = Sender { desk, terms }.send_all(message).await?;
+    let statuses = sending::send_all(desk, terms, message).await?;
     subject.set_answered(kind, &statuses);
     Ok(xml(status_report(&fresh_stamp(), &statuses)).into_response())
 }

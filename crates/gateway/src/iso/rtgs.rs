@@ -9,6 +9,7 @@ use epochal_protocol::{MovementKind, Operation, Outcome, QueuedPayment, Refusal,
 use crate::error::Error;
 use crate::iso::desk::Stop;
 use crate::iso::sender::{Sender, line};
+use crate::iso::sending::check_no_recurrence;
 use crate::ledger::TIMEOUT;
 use crate::order::Logged;
 use crate::outbox::Ran;
@@ -21,7 +22,10 @@ impl Sender {
         let entry = gateway.ledger().entry_unless_waived(queued.position).await?;
         let opened = entry.as_ref().and_then(|entry| gateway.open(entry.request()?.0).ok());
         let unread = || Stop::InDoubt(format!("{} has its UETR, and can no longer be read", line(queued).id));
-        Ok(matches!(Message::unpack(&opened.ok_or_else(unread)?), Some(Ok(sent)) if message.repeats(&sent)))
+        match Message::unpack(&opened.ok_or_else(unread)?) {
+            Some(Ok(sent)) if message.repeats(&sent) => check_no_recurrence(message, &sent).map(|()| true),
+            _ => Ok(false),
+        }
     }
 
     /// Asks the ledger to settle a queued payment, and gives its status afterwards.
@@ -38,8 +42,6 @@ impl Sender {
                     _ => {}
                 }
                 if receipt.is_done() {
-                    // Whoever is told of it may return or recall it at once.
-                    gateway.catch_up().await?;
                     let settled =
                         Logged { position: receipt.entry.position, time: receipt.entry.time, hold: None };
                     return Ok(Status {
@@ -64,7 +66,7 @@ impl Sender {
             return Ok(waiting(ids, queued, None));
         }
         // The events are read second, so they have whatever took it out of the queue.
-        gateway.catch_up().await?;
+        self.renew().await?;
         for event in gateway.search_so_far(gateway.whole_bank(), transfer.reference).await? {
             if (event.movement.kind, event.account) == (MovementKind::NetCredit, transfer.from) {
                 let set = ledger.entry_unless_waived(event.position).await?;

@@ -7,7 +7,7 @@ use crate::error::Error;
 use crate::gateway::SHARED;
 use crate::iso::desk::{Stop, When, stamp};
 use crate::iso::history::{Payment, Side};
-use crate::iso::naming::side_of;
+use crate::iso::resolving::side_of;
 use crate::iso::sender::{Sender, line, status_of};
 use crate::order::{self, Action, Order, Payee};
 use crate::tag::ACCEPTANCES;
@@ -17,14 +17,15 @@ const MAX_SEALS: usize = 3;
 
 impl Sender {
     /// Gives an answer or a recall. One about a payment that the caller no longer has is only looked up, in case it is a repeat.
-    pub async fn speak(&self, message: Transaction, ids: Ids) -> Result<Status, Stop> {
+    pub async fn speak(&self, mut message: Transaction, ids: Ids) -> Result<Status, Stop> {
+        let subject = self.resolve(&mut message).await?;
         message.check_subject()?;
         let side = side_of(&message);
         let about = async |payment| match message.kind() {
             Kind::Status => self.answer(message.clone(), payment).await,
             _ => Box::pin(self.pass_on(message.clone(), payment, ids.clone())).await,
         };
-        let unknown = match self.subject(&message, side).await {
+        let unknown = match subject.payment {
             Err(Stop::Flaw(unknown)) => unknown,
             payment => return about(payment?).await,
         };
@@ -61,7 +62,7 @@ impl Sender {
                 if !matches!(desk.ids(&payment).await?, Some((_, None))) {
                     return Err(message.flaw("NOOR", "OrgnlUETR", "its hold carries no true payment").into());
                 }
-                let deadline = desk.check_may_settle(&payment)?;
+                let deadline = desk.check_may_settle(&payment).await?;
                 // Sealing costs both banks much, so an acceptance goes bare unless its words add something.
                 let order = if message.says_more() {
                     carrying(Action::Accept { hold }, message.clone(), &stamp(&payment.placed))?
@@ -77,7 +78,7 @@ impl Sender {
                 (self.key_by_content(&order, &payment)?, order, State::Rejected)
             }
             "RCVD" | "ACTC" | "PDNG" | "BLCK" if is_own => {
-                return Box::pin(self.follow_up(message, self.refreshed(payment).await?)).await;
+                return Box::pin(self.follow_up(message, payment)).await;
             }
             other => {
                 return Err(message
@@ -88,7 +89,7 @@ impl Sender {
         let outcome = self.say(&key, &order, &payment).await?;
         if is_own && state == State::Settled && message.says_more() && outcome != order::State::Pending {
             // Another acceptance may have come first, and these words must then follow it.
-            let now = self.refreshed(payment.clone()).await?;
+            let now = self.renewed(payment.clone()).await?;
             if now.end.is_some() {
                 return Box::pin(self.follow_up(message, now)).await;
             }
@@ -102,7 +103,7 @@ impl Sender {
                 Ok(status_of(desk.any_ids(&payment).await?, order::State::Pending, state))
             }
             failed => {
-                let now = self.refreshed(payment).await?;
+                let now = self.renewed(payment).await?;
                 if is_own && now.end.is_some() {
                     return Box::pin(self.follow_up(message, now)).await;
                 }
@@ -115,12 +116,6 @@ impl Sender {
         }
     }
 
-    /// A payment with all its events that are final now.
-    async fn refreshed(&self, payment: Payment) -> Result<Payment, Error> {
-        self.desk.gateway.catch_up().await?;
-        Ok(Box::pin(self.desk.payment_of(&payment.placed.movement, payment.side)).await?.unwrap_or(payment))
-    }
-
     /// camt.056 and camt.029. One with an id of its own is the same in any message. Any other is known by its assignment's id.
     async fn pass_on(&self, mut message: Transaction, payment: Payment, ids: Ids) -> Result<Status, Stop> {
         let side = payment.side;
@@ -131,7 +126,7 @@ impl Sender {
         let action = Action::Message { from, to: Payee::Account(to), reference: Some(transfer.reference) };
         let doubt = message.take_doubt();
         let words = carrying(action.clone(), message.clone(), &stamp(&payment.placed))?;
-        let order = match (&ids.transaction, &ids.message) {
+        let order = match (message.own_id(), &ids.message) {
             (None, Some((id, _))) => {
                 carrying(action, message.clone(), &Stamp { id: id.clone(), time: payment.placed.time })?
             }
@@ -147,7 +142,6 @@ impl Sender {
                 format!("these words were delivered as {}, so give it one if it is another", line.id);
             return Err(Stop::Ambiguous(message.flaw("AM05", name, problem)));
         }
-        let payment = if message.grants_recall() { self.refreshed(payment).await? } else { payment };
         let outcome = match doubt.and(check_grant(&message, &payment)) {
             Ok(()) => self.say(&self.key_by_content(&order, &payment)?, &order, &payment).await?,
             // An earlier release may have passed it on.
@@ -191,7 +185,7 @@ impl Sender {
             Some(order::State::Pending) => return Err(Error::Unavailable("it is being sent".into())),
             _ => {}
         }
-        desk.gateway.catch_up().await?;
+        self.renew().await?;
         for event in desk.sent_about(payment).await? {
             if event.movement.kind == MovementKind::Message
                 && matches!(desk.details(&event)?, Some(Ok(sent)) if gist(&sent) == gist(details))
@@ -218,8 +212,8 @@ impl Sender {
             };
             let outcome = match outcome {
                 Err(doubt @ Error::InDoubt(_)) => return Err(doubt.into()),
-                // The key follows from what it means, so only its spelling differs.
-                Err(Error::KeyReused) => Box::pin(self.said(key, order)).await,
+                // The key follows from what it means, so the order that has it does the same to the payment.
+                Err(Error::KeyReused) => Box::pin(self.standing(key)).await,
                 outcome => outcome,
             };
             match outcome.map_err(Stop::of_order)? {
@@ -238,12 +232,17 @@ impl Sender {
     ///
     /// Any other key follows from words and an id that their sender chose.
     async fn said(&self, key: &str, order: &Order) -> Result<order::State, Error> {
-        let (gateway, unsent) = (&self.desk.gateway, || Error::NotFound("it was not sent before".into()));
         if matches!(order.action, Action::Accept { .. })
-            && !gateway.was_given_by(&self.desk.caller, key).await?
+            && !self.desk.gateway.was_given_by(&self.desk.caller, key).await?
         {
             return Err(unsent());
         }
+        self.standing(key).await
+    }
+
+    /// The same, whoever gave the order.
+    async fn standing(&self, key: &str) -> Result<order::State, Error> {
+        let gateway = &self.desk.gateway;
         Ok(gateway.status(gateway.whole_bank(), key, self.wait()).await?.ok_or_else(unsent)?.state)
     }
 
@@ -254,6 +253,10 @@ impl Sender {
         let hash = blake3::keyed_hash(blake3::hash(&secret).as_bytes(), words);
         Ok(format!("{SHARED}iso20022/say/{}/{hash}", payment.hold.id))
     }
+}
+
+fn unsent() -> Error {
+    Error::NotFound("it was not sent before".into())
 }
 
 /// A payer that is told of a cancellation refunds its customer, so the hold must no longer be able to settle.

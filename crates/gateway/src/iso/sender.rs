@@ -1,15 +1,18 @@
-//! What all the transactions that a bank sends have in common: the payment that they are about, their order, and its status.
+//! What all the transactions that a bank sends have in common: the view by which they are judged, their order, and its status.
+//!
+//! The bank may have been told anything that is final, by any of its gateways. So a [`Sender`] is made only once the stream has come
+//! to the ledger's head, and nothing that it says is older than an answer which was given before its call.
 
 use std::time::Duration;
 
-use epochal_iso20022::{Flaw, Ids, Kind, Reason, Stamp, State, Status, Transaction};
+use epochal_iso20022::{Flaw, Ids, Reason, Stamp, State, Status, Transaction};
 use epochal_protocol::{AccountId, PaymentId, Refusal, Time};
 use tokio::time::Instant;
 
 use crate::error::Error;
-use crate::iso::desk::{Desk, ORIGINAL_MESSAGE, Stop};
-use crate::iso::history::{Payment, Side};
-use crate::iso::rejections::{callers_own, number_of, rejected_before};
+use crate::iso::desk::{Desk, Stop};
+use crate::iso::history::Payment;
+use crate::iso::rejections::{TAKEN_IN_JSON, callers_own, number_of, rejected_before};
 use crate::order::{self, Ending, Logged, Order};
 
 /// What a call says of all its transactions.
@@ -29,6 +32,8 @@ pub struct Terms {
 pub struct Sender {
     pub desk: Desk,
     pub terms: Terms,
+    /// Only this module can make one.
+    _is_at_head: (),
 }
 
 pub fn line(Logged { position, time, .. }: Logged) -> Stamp {
@@ -84,9 +89,16 @@ pub enum Fate {
     Rejected(Flaw),
     /// It has an order, which may be for another transaction.
     Ordered(order::State),
+    /// A hold that was given in JSON [has taken it](crate::iso::in_json).
+    TakenInJson,
 }
 
 impl Fate {
+    /// That of a key which was ended with this number.
+    pub fn ended(number: u8) -> Self {
+        if number == TAKEN_IN_JSON { Self::TakenInJson } else { Self::Rejected(rejected_before(number)) }
+    }
+
     /// The status of a transaction that is not among the events. If its order was done, only they could tell which one that was.
     pub fn status_unless_done(self, ids: Ids) -> Result<Status, Stop> {
         match self {
@@ -95,11 +107,34 @@ impl Fate {
                 "an account that no caller has any longer has paid under this UETR".into(),
             )),
             Self::Ordered(outcome) => Ok(status_of(ids, outcome, State::Pending)),
+            Self::TakenInJson => Err(Stop::InDoubt(
+                "a hold that was given in JSON has taken this UETR, and has not been placed. Repeat that call, and if its order \
+                 has failed, pay under a new UETR"
+                    .into(),
+            )),
         }
     }
 }
 
 impl Sender {
+    /// Waits until the stream has all that is final. The calls that wait at one time share the question to the ledger.
+    pub async fn at_head(desk: Desk, terms: Terms) -> Result<Self, Error> {
+        let sender = Self { desk, terms, _is_at_head: () };
+        sender.renew().await.map(|()| sender)
+    }
+
+    /// Comes to the head again. That is needed only after an order or a look-up, which may have shown the ledger to be further on.
+    pub async fn renew(&self) -> Result<(), Error> {
+        self.desk.gateway.catch_up().await
+    }
+
+    /// The same, for the sake of one payment.
+    pub async fn renewed(&self, payment: Payment) -> Result<Payment, Error> {
+        self.renew().await?;
+        let mut all = self.desk.payments(payment.hold.transfer.reference, payment.side).await?.into_iter();
+        Ok(all.find(|now| now.placed.cursor == payment.placed.cursor).unwrap_or(payment))
+    }
+
     /// Rejects whatever has this key for good, unless it has an order.
     ///
     /// A caller that lacks the paying account decides only for itself, and that holds even once it has the account.
@@ -114,20 +149,21 @@ impl Sender {
                     _ => Err(flaw.into()),
                 },
                 Ok(Some(status)) => Ok(Fate::Ordered(status.state)),
-                Err(Error::Ended(first)) => Ok(Fate::Rejected(rejected_before(first))),
+                Err(Error::Ended(first)) => Ok(Fate::ended(first)),
                 Err(other) => Err(other.into()),
             };
         }
         match Box::pin(gateway.end(caller, key, number, self.wait())).await {
             Ok(Ending::Ended(first)) if first == number => Ok(Fate::Rejected(flaw)),
-            Ok(Ending::Ended(first)) => Ok(Fate::Rejected(rejected_before(first))),
+            Ok(Ending::Ended(first)) => Ok(Fate::ended(first)),
             Ok(Ending::Ordered(status)) => Ok(Fate::Ordered(status.state)),
             Err(forbidden @ Error::Forbidden(_)) => Err(Stop::of_order(forbidden)),
             Err(other) => Err(other.into()),
         }
     }
 
-    async fn rejected_alone(&self, key: &str) -> Result<Option<Flaw>, Error> {
+    /// The rejection of a key for this caller alone, if it has one.
+    pub async fn rejected_alone(&self, key: &str) -> Result<Option<Flaw>, Error> {
         let Desk { gateway, caller, .. } = &self.desk;
         Ok(Box::pin(gateway.ending(caller, callers_own(key), self.wait())).await?.map(rejected_before))
     }
@@ -151,59 +187,17 @@ impl Sender {
         }
     }
 
+    /// Fails if an earlier release may have rejected a payment or a return, and left its key free.
+    pub async fn check_never_refused(&self, message: &Transaction) -> Result<(), Stop> {
+        if self.desk.earlier.may_have_refused(&self.desk.gateway, message).await? {
+            let problem = "it has no UETR, and its message may be from the time when this bank's gateway rejected those; a new \
+                           attempt takes a new id, and new times that have a zone";
+            return Err(message.flaw("FF01", "", problem).into());
+        }
+        Ok(())
+    }
+
     pub async fn submit(&self, key: &str, order: &Order) -> Result<order::State, Error> {
         Ok(self.desk.gateway.submit(&self.desk.caller, key, order, self.wait()).await?.state)
-    }
-
-    /// The caller's payments so far that have a message's UETR, and its `OrgnlMsgId` if that is the id of a delivery.
-    pub async fn candidates(&self, message: &Transaction, side: Side) -> Result<Vec<Payment>, Error> {
-        let mut payments = self.desk.payments(message.uetr().reference(), side).await?;
-        payments.retain(|payment| self.desk.reaches(payment));
-        if side == Side::Payee
-            && let Some(id) = self.named_delivery(message)
-        {
-            // The answer to a recall may name the recall's delivery.
-            let names_recall = message.about() == Some(Kind::Recall);
-            payments.retain(|payment| payment.placed.id() == id || names_recall && payment.has_line(id));
-        }
-        Ok(payments)
-    }
-
-    pub async fn choose(&self, message: &Transaction, candidates: Vec<Payment>) -> Result<Payment, Stop> {
-        let verb = if message.kind() == Kind::Recall { "sent" } else { "received" };
-        let unknown = || {
-            message.flaw(
-                "NOOR",
-                "OrgnlUETR",
-                format_args!("this caller has {verb} no such payment under {}", message.uetr()),
-            )
-        };
-        Ok(self.desk.meant_by(message, candidates).await?.ok_or_else(unknown)?)
-    }
-
-    /// The payment that a message is about. Its state may be a moment old.
-    pub async fn subject(&self, message: &Transaction, side: Side) -> Result<Payment, Stop> {
-        // A store that is being built again may have only one of the payments that the caller was given.
-        let is_whole = self.desk.gateway.is_following();
-        // So may this gateway, if another has given it a second.
-        if side == Side::Payee && self.named_delivery(message).is_none() {
-            let gateway = &self.desk.gateway;
-            gateway.stream().draw_level_with_store(gateway.whole_bank()).await?;
-        }
-        let mut candidates = self.candidates(message, side).await?;
-        let (mut has_match, line) = (false, self.desk.named_line(message));
-        for payment in candidates.iter().filter(|it| line.is_none_or(|(_, line)| it.has_line(line))) {
-            has_match = has_match || self.desk.fits_agents(message, payment).await?;
-        }
-        if !has_match || !is_whole {
-            self.desk.gateway.refresh_directory().await?;
-            candidates = self.candidates(message, side).await?;
-        }
-        self.choose(message, candidates).await
-    }
-
-    /// The delivery that a message names by its `OrgnlMsgId`.
-    pub fn named_delivery(&self, message: &Transaction) -> Option<PaymentId> {
-        self.desk.gateway.delivery_ids().line_in(message.text(ORIGINAL_MESSAGE)?).ok()
     }
 }

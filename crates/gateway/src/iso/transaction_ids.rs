@@ -5,6 +5,8 @@
 //!
 //! The index is brought up to date from the stream when such a message comes, so other banks pay nothing for it. Its rows are stored
 //! before the cursor that they reach, so a store that goes back only has them made again.
+//!
+//! An account that the gateway gains brings earlier events. So each set of accounts and clients has a cursor of its own.
 
 use epochal_iso20022::Uetr;
 use epochal_protocol::{Reference, codec};
@@ -17,6 +19,7 @@ use crate::iso::desk::Desk;
 use crate::iso::history::offer_in;
 use crate::store::keys::count;
 use crate::store::records::Records;
+use crate::tag::digest;
 
 const PAGE: usize = 1000;
 
@@ -43,9 +46,12 @@ impl Desk {
 }
 
 async fn update(desk: &Desk, records: &Records) -> Result<(), Error> {
-    let mut after = Cursor(count(records.get(&[]).await?)?);
+    let bank = desk.gateway.whole_bank();
+    // It is shorter than the name with which a row begins, so no search finds it.
+    let cursor_key = digest::<15>(&(bank.accounts(), bank.clients()));
+    let mut after = Cursor(count(records.get(&cursor_key).await?)?);
     loop {
-        let page = desk.gateway.stream().page(desk.gateway.whole_bank(), Selection::All, after, PAGE).await?;
+        let page = desk.gateway.stream().page(bank, Selection::All, after, PAGE).await?;
         let mut rows = Vec::new();
         for event in &page.events {
             rows.extend(row_of(desk, event).await?);
@@ -54,7 +60,7 @@ async fn update(desk: &Desk, records: &Records) -> Result<(), Error> {
         try_join_all(rows.iter().map(|row| records.put(row, Vec::new()))).await?;
         if page.next > after {
             after = page.next;
-            records.put(&[], codec::encode(&after)).await?;
+            records.put(&cursor_key, codec::encode(&after)).await?;
         }
         if page.events.len() < PAGE {
             return Ok(());

@@ -503,7 +503,13 @@ fn a_sealed_message_that_the_ledger_contradicts_is_never_delivered() {
         (5, one(6, "1.00"), "CdtTrfTxInf/PmtId/UETR: it is not the hold's"),
         (7, one(7, "1.00").replace("SLEV", "?"), "CdtTrfTxInf[1]/ChrgBr"),
     ];
-    for (number, lie, _) in &lies {
+    // A gateway would not send the first of these, since its UETR is used.
+    banks.write("details", &lies[0].1);
+    succeeds(
+        banks.path(),
+        &format!("hold --from 2 --to 10 --amount 1.00 --reference {} --details details", uetr(1)),
+    );
+    for (number, lie, _) in &lies[1..] {
         let hold = with(
             payment("2", "10", "1.00"),
             json!({ "reference": uetr(*number), "details": lie, "seconds": 600 }),

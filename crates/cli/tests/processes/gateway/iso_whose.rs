@@ -87,8 +87,10 @@ fn a_caller_that_was_given_a_new_account_can_repeat_what_it_said_and_gets_no_uet
         [said[0].replace("ACCP", "PDNG"), said[0].replace("ACCP", "RJCT"), said[1].replace("CXL-1", "CXL-2")];
     assert_eq!(unsaid.map(|it| send(&other, &it)), ["RJCT NOOR"; 3]);
 
-    let terms = json!({ "reference": uetr(1), "details": offer, "seconds": 600 });
-    b.post(200, "/v1/holds?wait=60", "again", &with(payment("10", "3", "1.00"), terms));
+    // A gateway would not send it again.
+    banks.write("details", &offer);
+    let terms = format!("--amount 1.00 --reference {} --details details", uetr(1));
+    succeeds(banks.path(), &format!("hold --from 10 --to 3 {terms} --as 1 --key client-1.key"));
     assert_eq!(column(&inbox(&other), "type"), ["withheld"]);
 }
 
