@@ -115,10 +115,15 @@ pub fn refounded(prepare: impl FnOnce(&mut Cluster)) -> Cluster {
 
 /// All the nodes of a network, which are so many, stop and found a new one.
 pub fn refounded_from(old: Cluster, nodes: usize) -> Cluster {
-    let mut drill = Drill::of(old);
+    refounded_by(old, &Vec::from_iter(0..nodes))
+}
+
+/// The same, where the new members 0 and up are these old ones.
+pub fn refounded_by(old: Cluster, founders: &[usize]) -> Cluster {
+    let (mut drill, nodes) = (Drill::of(old), founders.len());
     (0..nodes).for_each(|node| drill.old.kill(node));
     drill.old.succeeds("disaster report --home node-0 --erase-voting-keys --out report-0");
-    let founders = Vec::from_iter((0..nodes).map(|node| node.to_string())).join(",");
+    let founders = Vec::from_iter(founders.iter().map(usize::to_string)).join(",");
     let digest = drill.assemble(&drill.export(0, &founders, "0"));
     drill.install(nodes, &digest);
     drill.new

@@ -186,6 +186,14 @@ impl Gateway {
         all.lines().find_map(|line| line.strip_prefix(&start)).unwrap().parse().unwrap()
     }
 
+    /// The time that it has computed for so far, in hundredths of a second. A busy machine does not add to that.
+    pub fn processor_time(&self) -> u64 {
+        let stat =
+            fs::read_to_string(format!("/proc/{}/stat", self.process.as_ref().unwrap().0.id())).unwrap();
+        let fields = stat.rsplit_once(')').unwrap().1.split_whitespace();
+        fields.skip(11).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+    }
+
     pub fn kill(&mut self) {
         self.process = None;
     }

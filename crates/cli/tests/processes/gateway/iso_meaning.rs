@@ -17,7 +17,7 @@ fn concerning(id: &str, name: &str, message: &str) -> String {
 }
 
 /// A pacs.002 for the payment with this number. The reason is left out if it is empty.
-fn status(number: u64, code: &str, reason: &str) -> String {
+pub fn status(number: u64, code: &str, reason: &str) -> String {
     pacs002(&[uetr(number)], Some(reason).filter(|it| !it.is_empty()))
         .replace("RJCT", code)
         .replace("ACCP", code)

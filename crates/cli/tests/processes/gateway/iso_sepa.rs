@@ -11,7 +11,7 @@ use super::iso20022::{
 use crate::command::succeeds;
 
 /// The message, with the `TxId` of the payment with this number in place of its UETR.
-fn by_id(number: u64, message: &str) -> String {
+pub fn by_id(number: u64, message: &str) -> String {
     let uetr = uetr(number);
     let id = format!("<OrgnlTxId>TX-{}</OrgnlTxId>", &uetr[..8]);
     message

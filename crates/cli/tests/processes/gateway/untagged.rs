@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use epochal_client::{VerifiedReceipt, reference_of};
 use epochal_gateway::{Action, Kind, Logged, Money, Order, Payee, State};
-use epochal_iso20022::samples::{pacs002, pacs009, uetr};
+use epochal_iso20022::samples::{self, pacs002, pacs004, pacs008, pacs009, uetr};
 use epochal_protocol::limits::FENCE_STEP;
 use epochal_protocol::{
     AccountId, ClientId, Currency, HoldId, Operation, Reference, Request, Transfer, codec,
@@ -12,7 +12,9 @@ use epochal_protocol::{
 use serde_json::{Value, json};
 
 use super::harness::{Banks, Gateway, payment, text, with};
+use super::iso_sepa::by_id;
 use super::iso20022::{A, B, one, send};
+use super::limits::made_now;
 use super::outside::Outsider;
 use super::postgres::Postgres;
 use crate::command::until;
@@ -227,6 +229,24 @@ fn a_uetr_that_only_the_old_log_had_does_not_pay_again_after_an_export() {
     let mut gateway = new.gateway_with(0, &former);
     gateway.give_up_keys();
     assert_eq!([1, 2].map(|it| send(&gateway.api(), &one(it, "1.00"))), ["PDNG NARR", "ACSP"]);
+}
+
+#[test]
+fn a_payment_or_return_with_no_uetr_that_an_old_gateway_may_have_rejected_moves_no_money() {
+    let banks = Banks::start();
+    let old = Outsider::new(&banks);
+    old.send(FENCE_STEP, &Operation::Fence);
+    let postgres = old_store(&old, FIRST, Vec::new());
+    let (migrated, payer) = (banks.gateway_with(0, &postgres.setting()), banks.gateway(1));
+    let received = by_id(9, &pacs008("M-1", &[samples::transfer(&uetr(9), "1.00", B, A)]));
+    assert_eq!(send(&payer.api(), &received), "ACSP");
+    let (a, back) = (migrated.api(), by_id(9, &pacs004("R-1", &uetr(9), "1.00")));
+    assert_eq!([by_id(9, &pacs002(&[uetr(9)], None)), back].map(|it| send(&a, &it)), ["ACSC", "RJCT FF01"]);
+    // The ledger remembers that for a gateway whose store is new.
+    for (number, gateway) in [(1, migrated), (3, banks.gateway(0))] {
+        let payments = [by_id(number, &one(number, "1.00")), by_id(number + 1, &made_now(number + 1))];
+        assert_eq!(payments.map(|it| send(&gateway.api(), &it)), ["RJCT FF01", "ACSP"]);
+    }
 }
 
 #[test]
