@@ -32,3 +32,5 @@ The wait is one question to the endpoints, which each ask a quorum, and then a r
 | A return, a recall, or an enquiry about what the bank sent | As before | 1 | 2 |
 
 While the ledger is down, or the events lag by over 10 s, every transaction gets `PDNG`, and no order is stored for it. Before, a new payment was stored and sent later. Its sender must repeat it in either case.
+
+The added time was not measured, since the machine was too busy for a figure to mean anything. `bench/iso20022` gives it.
