@@ -23,6 +23,8 @@ pub fn two_banks() -> (Banks, [Gateway; 2], [Api; 2]) {
     let banks = Banks::start();
     succeeds(banks.path(), "member set-settlement-accounts 2 --as 0 --key localnet/operator-0.key");
     let gateways = [0, 1].map(|bank| banks.gateway(bank));
+    // A call that comes while a new gateway makes its first marks may spend its whole wait on them.
+    until("both take orders", || gateways.iter().all(Gateway::is_healthy));
     let apis = gateways.each_ref().map(Gateway::api);
     (banks, gateways, apis)
 }
