@@ -39,10 +39,10 @@ impl Certificate {
     ) -> Result<Self, Flaw> {
         let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<Vec<_>, _>>();
         let chain = chain.map_err(|flaw| Flaw::Chain(flaw.to_string()))?;
+        let (validity, key) = (validity_of(&chain), PrivateKeyDer::from_pem_slice(key).or(Err(Flaw::Key))?);
         if chain.is_empty() {
             return Err(Flaw::Chain("it is empty, or has no certificate in PEM".into()));
         }
-        let (validity, key) = (validity_of(&chain), PrivateKeyDer::from_pem_slice(key).or(Err(Flaw::Key))?);
         let mut config =
             ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
                 .with_protocol_versions(versions)
@@ -107,7 +107,8 @@ mod tests {
     #[test]
     fn a_chain_that_a_power_loss_has_emptied_is_not_blamed_on_its_key() {
         let clients = WebPkiClientVerifier::no_client_auth();
-        let flaw = Certificate::new(b"", b"", rustls::ALL_VERSIONS, clients).err().unwrap();
+        let key = b"-----BEGIN PRIVATE KEY-----\nAAAA\n-----END PRIVATE KEY-----\n";
+        let flaw = Certificate::new(b"", key, rustls::ALL_VERSIONS, clients).err().unwrap();
         assert_eq!(flaw.to_string(), "it is empty, or has no certificate in PEM");
     }
 }
