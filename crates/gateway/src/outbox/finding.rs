@@ -11,6 +11,7 @@ use futures_util::future::try_join_all;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
+use super::probes::Certainty;
 use super::{Outbox, Standing};
 use crate::error::Error;
 use crate::first;
@@ -19,15 +20,6 @@ use crate::signed::{Keyed, Signed};
 
 /// A tag, and the sequence that used it.
 pub type Used = (KeyTag, u64);
-
-/// What it means that a key is not found.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Certainty {
-    /// It was not used or pending when the look-up began. A request of a gateway that has died may still use it.
-    SoFar,
-    /// No call that had ended by then will ever use it.
-    Final,
-}
 
 impl Outbox {
     /// The key's request, unless it has none. If that is pending, it waits as [`Self::place`] does.

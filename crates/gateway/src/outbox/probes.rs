@@ -11,13 +11,21 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::Certainty;
 use crate::error::Error;
 
 /// A gap is so many times as long as the probe before it, which took about one round.
 const ROUNDS_BETWEEN: u32 = 8;
 /// A probe may have waited out a halt, or been given up before its end.
 const MAX_GAP: Duration = Duration::from_secs(2);
+
+/// What it means that a key is not found.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Certainty {
+    /// It was not used or pending when the look-up began. A request of a gateway that has died may still use it.
+    SoFar,
+    /// No call that had ended by then will ever use it.
+    Final,
+}
 const MIN_KEPT: usize = 1024;
 
 struct Pace {
