@@ -420,7 +420,7 @@ Within a subject, the oldest entry comes first. Add a new one at the end of its 
 | 2531 | [What an ISO 20022 message is about, and what the other bank is told](2531-references-and-statuses.md) | |
 | 2570 | [A gateway passes a waiver on proof](2570-a-proved-waiver.md) | |
 | 2610 | [Trying to move money with a message that says not to](2610-messages-that-say-not-to.md) | |
-| 2800 | [What a shared key agreement and shorter details would show](2800-what-shorter-seals-show.md) | Measured |
+| 2800 | [What a shared key agreement and shorter details would show](2800-what-shorter-seals-show.md) | Measured. Its compression is superseded by [K5023](bugs/K5023-the-length-of-long-details-showed-what-they-say.md) |
 | 2801 | [A gateway that stays bounded](2801-a-gateway-that-stays-bounded.md) | |
 | 2802 | [Events from memory, and fewer round trips](2802-events-from-memory.md) | Measured again in 3100 |
 | 2925 | [Testing the gateway's reading side](2925-testing-the-gateways-reading-side.md) | |
@@ -430,6 +430,9 @@ Within a subject, the oldest entry comes first. Add a new one at the end of its 
 | 3110 | [Testing the gateway's speed work and the treasury's routes](3110-testing-the-gateway-and-the-treasury.md) | G1051 to G1055 |
 | 3160 | [A gateway that ordinary events do not stop](3160-a-gateway-as-a-service.md) | Measured |
 | 3280 | [Checking the gateway's promises, and its last remainders](3280-checking-the-gateways-promises.md) | G1101 to G1104. It settles the gateway's and the scheme's rows of 2863 and 3003 |
+| 3440 | [One way in to the ISO 20022 desk](3440-one-way-in-to-the-iso-20022-desk.md) | |
+| 3441 | [One function resolves an ISO 20022 reference](3441-one-function-resolves-a-reference.md) | |
+| 3442 | [Payments with no UETR across networks](3442-payments-with-no-uetr-across-networks.md) | |
 
 ## Signatures, memory and operations
 
