@@ -307,7 +307,7 @@ fn a_used_outbox_pays_under_a_key_while_most_endpoints_are_in_conflict() {
     let truth = most_are_in_conflict();
     let folder = truth.path().join(format!("outbox/{:.16}-client-0", truth.client([0]).network().id()));
     std::fs::create_dir_all(&folder).unwrap();
-    std::fs::write(folder.join("ready"), "").unwrap();
+    std::fs::write(folder.join("ready"), "whole\n").unwrap();
     let [first, again] =
         [(); 2].map(|()| truth.json("transfer --from 0 --to 1 --amount 1 --idempotency-key rent"));
     assert_eq!((&first["outcome"], &first["position"]), (&"done".into(), &again["position"]));
