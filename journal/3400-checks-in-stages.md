@@ -22,3 +22,25 @@ That costs 2 minutes for the archive's 20-odd tests, 7 for one test of a whole b
 
 **What was left.** The limits of wall time that the tester listed are still there, in `test_vouching.py`, `quorum.rs`, `growth.rs`, `limits.rs`, `test_client.py`, `test_silent_endpoints.py` and `SilentEndpointsTest`. Each is the subject of its test, and none has been seen to fail.
 The three schemes that give out ports still do not see each other's claims. The stages keep Rust's apart from the SDKs'.
+
+## Two scenarios lost their luck
+
+A genesis of protocol version 5 has another hash, and so has every block after it. To the simulator that is a new seed. Two scenarios with one seed each had passed before the version moved, and failed after it. A second reader found no change of behaviour in that commit at version 5.
+
+| Scenario | Limit | Its seed now | Six other seeds now | The same six before |
+|---|---|---|---|---|
+| `censors_that_stuff_the_leaders_of_twenty_validators_…` | A wait of 5 s | 7.2 s | 3.4 to 4.2 s | Not run |
+| `slow_machines_stay_prompt_when_a_region_freezes_in_a_roll_call` | A p99 of 2.5 s | Over it, with a longest wait of 3.8 s | 2.2 to 2.9 s, and three miss | 2.2 to 2.9 s, and two miss |
+
+Both show bugs that were open already, K20 and K226, and no fix was tried this time. The 7.2 s is above the worst that [1232](1232-signatures-and-the-mempool.md) saw, which was 6.3. Each is now marked, with its seed and its limit unchanged. A wait of 10 s still fails the first, and one of 5 s the second.
+Both run with leaders that rotate. With the default term, the first waited 1.4 to 2.5 s in six seeds, and the second kept its limit in eight of eight.
+
+## Checks that are weaker
+
+The second reader agreed to each of these, and to the two marks, if they were recorded.
+
+- An import of a gateway's old store may take five times as long before `import_through_kills` fails.
+- `make test` draws no new seeds, and nothing runs `make fresh` unasked.
+- One test gives `verify` a `--digest` after a restore, so it no longer asserts what the plain command says there.
+
+One change came after that reading. `a_used_outbox_pays_under_a_key_while_most_endpoints_are_in_conflict` wrote an empty `ready` file, which since [S5015](bugs/S5015-an-empty-ready-file.md) has the ledger asked again. It now writes what a folder of this release holds. So an outbox of 0.4.0 needs one read before it can pay in that state.
