@@ -25,7 +25,7 @@ fn a_site_with_its_own_store_accepts_no_strangers_cent_for_a_payment_that_it_has
     let (stranger, (lagging, [node])) = (third_bank(&banks), other_site(&banks, 1));
     post(&stranger.api(), "account=11&wait=60", &one(1, "0.01").replace(A, STRANGER));
     assert_eq!(inbox(&lagging.api()).len(), 1);
-    node.fall_behind();
+    node.lose_the_quorum();
     assert_eq!((send(&a, &one(1, "5.00")), inbox(&b).len()), ("ACSP".into(), 2));
     let answer = send(&lagging.api(), &pacs002(&[uetr(1)], None));
     assert!(answer.starts_with("PDNG"), "{answer}");
@@ -37,7 +37,7 @@ fn a_site_that_lags_says_of_no_settled_payment_that_it_is_on_hold_or_rejected() 
     let (banks, _gateways, [a, b]) = two_banks();
     let (lagging, [node]) = other_site(&banks, 0);
     assert_eq!(send(&lagging.api(), &one(9, "1.00")), "ACSP");
-    node.fall_behind();
+    node.lose_the_quorum();
     for number in [1, 2] {
         assert_eq!([send(&a, &one(number, "5.00")), send(&b, &status(number, "ACCP", ""))], ["ACSP", "ACSC"]);
     }

@@ -18,12 +18,16 @@ pub struct StaleNode {
 #[derive(Default)]
 struct Memory {
     is_behind: bool,
+    refuses_heads: bool,
     /// By method.
     last_answers: HashMap<String, Bytes>,
 }
 
 impl Memory {
     fn answer(&mut self, method: &str, fresh: Bytes) -> Bytes {
+        if self.refuses_heads && method == "GetBalance" {
+            return Bytes::new();
+        }
         if !self.is_behind {
             self.last_answers.remove(method);
         }
@@ -48,5 +52,12 @@ impl StaleNode {
 
     pub fn fall_behind(&self) {
         self.memory.lock().unwrap().is_behind = true;
+    }
+
+    /// The same, and it no longer answers the question for the head. A node that is cut off cannot ask a quorum, and no client
+    /// could tell if its only endpoint gave an old proof all the same.
+    pub fn lose_the_quorum(&self) {
+        self.fall_behind();
+        self.memory.lock().unwrap().refuses_heads = true;
     }
 }
