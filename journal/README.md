@@ -514,6 +514,7 @@ Within a subject, the oldest entry comes first. Add a new one at the end of its 
 | 3300 | [Upgrading whole banks with the real programs, and building the release](3300-upgrading-whole-banks.md) | Measured. U1101 |
 | 3400 | [The checks run in stages](3400-checks-in-stages.md) | |
 | 3401 | [Testing the scheme, the follower and a bank's deployment](3401-testing-the-scheme-and-the-deployment.md) | Most of its finds are open |
+| 3402 | [What the first fixes after 0.4.0 cost, and what they may have broken](3402-what-the-fixes-cost-and-what-they-may-have-broken.md) | Its leads are untried |
 
 ## Where the replaced designs are
 
