@@ -4,6 +4,7 @@ mod batches;
 mod callers;
 mod cursors;
 mod events;
+mod final_no;
 mod fitness;
 mod folder_store;
 mod forgetting;
