@@ -6,10 +6,10 @@
 
 **Cause.** That of [L5008](L5008-a-rebuilding-validator-calls-an-order-off.md).
 
-**Fix.** An entry counts as lost only if the ledger proves a waiver. Otherwise the answer is 503. The import and the roll of callers read entries through the same function, and so wait too.
+**Fix.** An entry counts as lost only if the ledger proves a waiver, and enough nodes to vouch are whole and lack it. Otherwise the answer is 503. The import and the roll of callers read entries through the same function, and so wait too.
 
 **Cost.** None.
 
 **Test.** `an_entry_that_is_missing_and_not_waived_calls_no_order_off_and_puts_no_key_in_doubt`.
 
-**What is left.** In a network that has a waiver which may hold the entry, the gateway believes the client when that says `HISTORY_MISSING`. How many endpoints must say so is the client's rule.
+**What failed.** The first fix asked only for the waiver. In a network that had any, one rebuilding validator was still believed.

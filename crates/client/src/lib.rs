@@ -127,7 +127,7 @@ pub use {
     key_book::VerifiedBook,
     notes::{AccountLimits, Allowance},
     opening::{Profile, ProfileError, Session, through_outage},
-    outbox::{Imported, OldFolders, Outbox, OutboxError, Pick, UsedTwice, reference_of},
+    outbox::{Imported, OldFolders, Outbox, OutboxError, Pick, UsedTwice, lost_among, reference_of},
     period::{Cut, Period, ProvedPeriod, StatementError},
     record_lock::{Locker, PerProcess, set_lock_timeout, set_locker},
     sealer::Sealer,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_client::{Client, Code, Sealer, VerifiedReceipt};
+use epochal_client::{Client, Code, Sealer, VerifiedReceipt, lost_among};
 use epochal_protocol::{
     AccountId, ClientId, Content, Currency, CurrencyStatus, Entry, Hash, MemberDirectory, MemberId,
     PaymentId, Position, RequestId, Sender, Time, Transfer, is_bic, state_tree,
@@ -31,26 +31,25 @@ pub(crate) fn is_missing(error: &epochal_client::Error) -> bool {
     matches!(error, epochal_client::Error::Unknown { code: Some(Code::HistoryMissing), .. })
 }
 
-/// Fails unless the ledger proves that some entry after this position is waived. Without that, an endpoint that lacks the entry of a
-/// sequence is only rebuilding or lying, and the entry will be found.
-pub(crate) async fn demand_a_waiver(client: &Client, id: RequestId, after: Position) -> Result<(), Error> {
-    match client.waived(TIMEOUT).await?.iter().any(|range| range.end > after.next()) {
-        true => Ok(()),
-        false => Err(not_given(id)),
-    }
+/// Fails unless the entry of a sequence, which lies after this position, is lost for good. One endpoint that lacks it may be rebuilding
+/// or lying. So the ledger must prove a waiver that may hold it, and enough nodes that have all other history must lack it.
+pub(crate) async fn demand_loss(client: &Client, id: RequestId, after: Position) -> Result<(), Error> {
+    let is_lost = client.waived(TIMEOUT).await?.iter().any(|range| range.end > after.next())
+        && !Box::pin(lost_among(client, id.sender, &[id.sequence.0], RECEIPT_TIMEOUT)).await.is_empty();
+    if is_lost { Ok(()) } else { Err(not_given(id)) }
 }
 
 fn not_given(id: RequestId) -> Error {
     Error::Unavailable(format!("no validator has given the entry of sequence {}", id.sequence))
 }
 
-/// The receipt for a sequence that is used or voided, unless the endpoints say that they lack its entry and it may be waived.
+/// The receipt for a sequence that is used or voided, unless its entry is lost for good.
 pub(crate) async fn receipt_unless_missing(
     client: &Client,
     id: RequestId,
 ) -> Result<Option<VerifiedReceipt>, Error> {
     match client.receipt(id, RECEIPT_TIMEOUT).await {
-        Err(error) if is_missing(&error) => demand_a_waiver(client, id, Position(0)).await.map(|()| None),
+        Err(error) if is_missing(&error) => demand_loss(client, id, Position(0)).await.map(|()| None),
         answer => answer?.map(Some).ok_or_else(|| not_given(id)),
     }
 }

@@ -37,6 +37,7 @@ use parking_lot::Mutex;
 
 pub use self::import::{Imported, OldFolders, UsedTwice};
 use self::likeness::Likeness;
+pub use self::lost::lost_among;
 use self::races::Races;
 pub use self::reference::reference_of;
 use crate::durable::{folder_of, read_if_any, replace_privately};

@@ -13,7 +13,7 @@ use super::denials::Sight;
 use super::flight::{End, Flight, Group, Stage};
 use super::journal::{Row, row_key};
 use crate::error::Error;
-use crate::ledger::{TIMEOUT, demand_a_waiver, is_missing};
+use crate::ledger::{TIMEOUT, demand_loss, is_missing};
 use crate::order::Grouping;
 use crate::presence::Presence;
 use crate::signed::{Keyed, Signed};
@@ -154,7 +154,7 @@ impl Outbox {
         // Nobody can void a sequence that was spent before they were told of it.
         let was_free = |told: &Sight| told.floor <= sequence && sequence != claim_of(sequence / BLOCK);
         match group.iter().filter_map(told).filter(was_free).map(|told| told.floor_read_at).min() {
-            Some(free_at) => demand_a_waiver(&self.client, request.id(), free_at).await.map(|()| true),
+            Some(free_at) => demand_loss(&self.client, request.id(), free_at).await.map(|()| true),
             None => Ok(false),
         }
     }

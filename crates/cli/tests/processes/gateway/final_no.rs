@@ -155,7 +155,11 @@ fn an_entry_that_is_missing_and_not_waived_calls_no_order_off_and_puts_no_key_in
         1 => _ = gateway_at(cluster, 0).api().post(200, PAY, "second", &rent),
         _ => _ = cluster.succeeds("transfer --from 0 --to 1 --amount 5"),
     };
-    let (cluster, standby) = (lacking_work(work, 1..2, Some("index-2")), standby.into_inner().unwrap());
+    let (mut cluster, standby) = (lacking_work(work, 1..2, Some("index-2")), standby.into_inner().unwrap());
+    // A waiver of another entry shows nothing of these.
+    let other = eventually("it shows its gap", || cluster.status(0).history_gap).start.0 + 2;
+    cluster.close_epoch();
+    assert_eq!(cluster.resolve(&format!("waive-history {other} {other}")), "done");
     cluster.signal(0, Signal::STOP);
     standby.signal(Signal::CONT);
     let api = standby.api();
