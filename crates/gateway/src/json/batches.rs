@@ -7,6 +7,7 @@ use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::audit::Subject;
@@ -82,6 +83,31 @@ pub struct BatchOptions {
     mixed: Option<bool>,
 }
 
+/// Each payment of a body, or why it cannot be read.
+fn read_batch(body: &[u8]) -> Result<Vec<Result<KeyedPayment, Error>>, Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Parts<'a> {
+        #[serde(borrow)]
+        payments: Vec<&'a RawValue>,
+    }
+    let check = |count| match count {
+        1..=MAX_PAYMENTS => Ok(()),
+        _ => Err(Error::Invalid(format!("payments: a batch has 1 to {MAX_PAYMENTS}"))),
+    };
+    match input::object(body) {
+        Ok(NewBatch { payments }) => check(payments.len()).map(|()| payments.into_iter().map(Ok).collect()),
+        // Reading each by itself takes two passes, so only a batch with a flaw is read so.
+        Err(flaw) => {
+            let text = epochal_input::text(body).ok().filter(|text| text.trim_start().starts_with('{'));
+            let Parts { payments } =
+                text.as_deref().and_then(|text| serde_json::from_str(text).ok()).ok_or(flaw)?;
+            check(payments.len())?;
+            Ok(payments.iter().map(|part| input::object(part.get().as_bytes())).collect())
+        }
+    }
+}
+
 /// Make many payments
 ///
 /// A 200 says only that the batch was read. Each payment has its own status.
@@ -95,12 +121,10 @@ pub async fn pay_all(
     request: Request,
 ) -> Result<impl IntoResponse, Error> {
     let wait = input::wait(wait.unwrap_or(DEFAULT_WAIT_SECONDS))?;
-    let NewBatch { payments } = input::object(request, MAX_BODY_BYTES, BODY_TIMEOUT).await?;
-    if !(1..=MAX_PAYMENTS).contains(&payments.len()) {
-        return Err(Error::Invalid(format!("payments: a batch has 1 to {MAX_PAYMENTS}")));
-    }
-    subject.set_batch(payments.iter().map(|it| &*it.key));
-    let read = async |KeyedPayment { key, payment }| {
+    let payments = read_batch(&input::bytes(request, MAX_BODY_BYTES, BODY_TIMEOUT).await?)?;
+    subject.set_batch(payments.iter().map(|it| it.as_ref().map_or("", |it| &*it.key)));
+    let read = async |item: Result<KeyedPayment, Error>| {
+        let KeyedPayment { key, payment } = item?;
         Ok::<_, Error>((IdempotencyKey::as_it_stands(key).sound()?, payment.into_order(&gateway).await?))
     };
     let (mut orders, mut flaws) = (Vec::with_capacity(payments.len()), Vec::with_capacity(payments.len()));
@@ -121,4 +145,22 @@ pub async fn pay_all(
     body.pop();
     body.extend(b"]}");
     Ok(([(CONTENT_TYPE, "application/json")], body))
+}
+
+#[test]
+fn a_payment_that_cannot_be_read_fails_alone_and_a_batch_that_cannot_fails_whole() {
+    let item = |amount| {
+        format!(r#"{{"key": "k", "payment": {{"from": "0", "to": "1", "currency": "EUR"{amount}}}}}"#)
+    };
+    let items =
+        [r#", "amount": "5""#, r#", "amount": 5"#, "", r#", "amount": "5", "typo": 1"#].map(item).join(",");
+    let read = read_batch(format!(r#"{{"payments": [{items}, null]}}"#).as_bytes()).unwrap();
+    assert_eq!(Vec::from_iter(read.iter().map(Result::is_ok)), [true, false, false, false, false]);
+    assert!(read[1].as_ref().is_err_and(|why| why.to_string().contains("payment.amount")));
+    let too_many = format!(r#"{{"payments": [{}0]}}"#, "0,".repeat(MAX_PAYMENTS));
+    for body in
+        [r#"{"payments": []}"#, r#"{"payments": [0], "typo": 1}"#, r#"{"payments": [0"#, "[[0]]", &too_many]
+    {
+        assert!(read_batch(body.as_bytes()).is_err(), "{body:.40}");
+    }
 }

@@ -25,19 +25,19 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Error> {
-        object(request, MAX_BODY_BYTES, BODY_TIMEOUT).await.map(Self)
+        object(&bytes(request, MAX_BODY_BYTES, BODY_TIMEOUT).await?).map(Self)
     }
 }
 
-/// The same for a call with limits of its own.
-pub async fn object<T: DeserializeOwned>(
-    request: Request,
-    max_bytes: usize,
-    limit: Duration,
-) -> Result<T, Error> {
+/// The bytes of a body, within these limits.
+pub async fn bytes(request: Request, max_bytes: usize, limit: Duration) -> Result<Vec<u8>, Error> {
     let bytes = read_body(request.into_body(), max_bytes, limit).await?;
-    let bytes = bytes.ok_or_else(|| Error::Invalid(format!("the body has over {max_bytes} bytes")))?;
-    let text = epochal_input::text(&bytes).or(Err(Error::Invalid("the body is not in UTF-8".into())))?;
+    bytes.ok_or_else(|| Error::Invalid(format!("the body has over {max_bytes} bytes")))
+}
+
+/// What a body, or a part of one, says.
+pub fn object<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    let text = epochal_input::text(bytes).or(Err(Error::Invalid("the body is not in UTF-8".into())))?;
     let object = match text.trim() {
         "" => "{}",
         object if object.starts_with('{') => object,

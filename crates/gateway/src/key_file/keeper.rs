@@ -165,7 +165,7 @@ impl Keeper {
                 tracing::warn!("the key file is behind the ledger: {why}");
             }
             told.clone_from(&failure);
-            self.file.failure.send_replace(failure);
+            self.file.on_attempt(failure);
             if self.count() != before {
                 grown = Instant::now();
             }

@@ -17,11 +17,12 @@ mod keeper;
 mod run;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use epochal_protocol::{KeyTag, Position};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use self::index::Index;
 pub use self::keeper::start;
@@ -29,6 +30,8 @@ use crate::error::Error;
 use crate::ledger::TIMEOUT;
 
 const UNPROVED: &str = "the gateway is bringing its key file up to the ledger";
+/// A file that has been behind for this long fails look-ups, and ever more orders.
+const PASSING_FAILURE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct Known {
@@ -45,6 +48,8 @@ pub struct KeyFile {
     known: RwLock<Known>,
     /// Why the keeper's last attempt failed. Each attempt changes it.
     failure: watch::Sender<Option<String>>,
+    /// When the first attempt failed, of those since the last that did not.
+    failing_since: Mutex<Option<Instant>>,
     wanted: Notify,
     /// Whether the keeper has slowed down for want of new records.
     is_idle: AtomicBool,
@@ -61,7 +66,16 @@ pub struct Checked {
 impl KeyFile {
     /// Why no key can be checked.
     pub fn hindrance(&self) -> Option<String> {
-        self.known.read().through.is_none().then(|| self.failure.borrow().clone().unwrap_or(UNPROVED.into()))
+        let is_stuck = self.failing_since.lock().is_some_and(|since| since.elapsed() >= PASSING_FAILURE);
+        (is_stuck || self.known.read().through.is_none())
+            .then(|| self.failure.borrow().clone().unwrap_or(UNPROVED.into()))
+    }
+
+    /// Takes note of how the keeper's attempt has ended.
+    fn on_attempt(&self, failure: Option<String>) {
+        let mut since = self.failing_since.lock();
+        *since = failure.as_ref().map(|_| since.unwrap_or_else(Instant::now));
+        self.failure.send_replace(failure);
     }
 
     pub fn has_holes(&self) -> bool {
@@ -129,4 +143,19 @@ fn a_key_is_never_said_to_be_unused_through_a_position_that_has_its_record() {
             next = through.0 + 1;
         }
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_was_proved_once_is_a_hindrance_while_it_keeps_failing() {
+    let (file, full) = (KeyFile::default(), || Some(String::from("the disk is full")));
+    file.known.write().through = Some(Position(1));
+    for _ in 0..2 {
+        file.on_attempt(full());
+        assert_eq!(file.hindrance(), None);
+        tokio::time::advance(PASSING_FAILURE).await;
+        file.on_attempt(full());
+        assert_eq!(file.hindrance(), full());
+        file.on_attempt(None);
+        assert_eq!(file.hindrance(), None);
+    }
 }

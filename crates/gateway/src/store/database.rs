@@ -28,14 +28,24 @@ pub enum OpenError {
     Io(#[from] std::io::Error),
 }
 
+/// Whether a file is at fault, and not the disk.
+pub fn is_damage(error: &fjall::Error) -> bool {
+    use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    match error {
+        fjall::Error::Locked => false,
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => {
+            matches!(error.kind(), NotFound | InvalidData | UnexpectedEof)
+        }
+        _ => true,
+    }
+}
+
 impl From<fjall::Error> for OpenError {
     fn from(error: fjall::Error) -> Self {
-        use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        let is_damage = is_damage(&error);
         match error {
             fjall::Error::Locked => Self::Locked,
-            fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))
-                if !matches!(error.kind(), NotFound | InvalidData | UnexpectedEof) =>
-            {
+            fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) if !is_damage => {
                 Self::Io(error)
             }
             error => Self::Damaged(format!("a file is missing or cannot be decoded ({error})")),
@@ -116,6 +126,11 @@ impl Database {
         database.persist(PersistMode::SyncAll)?;
         let run = getrandom::u64().expect("the system has randomness");
         Ok(Self { database, keyspace, last: last.into(), run })
+    }
+
+    /// Reads every row whose key begins so, since a checksum is tested only when its block is read.
+    pub fn check(&self, prefix: &[u8]) -> Result<(), OpenError> {
+        Ok(self.keyspace.prefix(prefix).try_for_each(|row| row.into_inner().map(drop))?)
     }
 
     pub fn snapshot(&self) -> Snapshot {

@@ -12,19 +12,22 @@ use tokio::sync::{Mutex, OwnedMutexGuard, SetOnce};
 use tokio::task::spawn_blocking;
 
 use crate::store::count_file::{self, CountFile};
-use crate::store::database::{Database, OpenError};
+use crate::store::database::{Database, OpenError, is_damage};
 use crate::store::keys::{Direction, Key, Lock, Table, Value, Writes};
 
 const FEW_KEYS: usize = 8;
+/// While this file is in the folder, a start reads all the events to see whether they are damaged.
+const SUSPECT: &str = "events.suspect";
 
 #[derive(Clone)]
 pub struct Embedded {
     /// A database has one writer at a time. Events have their own, so that no order waits for their commits.
     halves: Arc<[Database; 2]>,
     count: Arc<CountFile>,
+    suspect: Arc<Path>,
     /// That of the folder, which a copy does not keep.
     pub inode: u64,
-    /// Why a commit failed, after which no other can succeed, or why pending orders could not be read.
+    /// Why a commit failed, after which no other can succeed, or what was found damaged.
     failure: Arc<SetOnce<String>>,
     /// The events as they were after their last commit. A plain read would see a commit's rows appear one by one, and so an
     /// event before its rows in the indexes. A snapshot that is taken during a commit can too, if a flush ends meanwhile.
@@ -49,6 +52,7 @@ impl Embedded {
         Ok(Self {
             halves,
             count: count.into(),
+            suspect: folder.join(SUSPECT).into(),
             inode: folder.metadata()?.ino(),
             failure,
             committed_events,
@@ -59,6 +63,24 @@ impl Embedded {
     /// Returns once it has failed for good, and says why.
     pub async fn failure(&self) -> String {
         self.failure.wait().await.clone()
+    }
+
+    /// Takes note of a failed read that began at a key of this table. Only a start mends or refuses what is damaged.
+    fn on_unread(&self, table: u8, error: &anyhow::Error) {
+        if table == Table::Journal as u8 {
+            // No sweep would pass the damage, so the orders behind it would never be sent.
+            _ = self.failure.set(format!("its pending orders cannot be read: {error:#}"));
+        } else if Table::is_of_events(&[table]) && error.downcast_ref().is_some_and(is_damage) {
+            self.suspect_events();
+            _ = self.failure.set(format!(
+                "its events are damaged, and the next start reads them from the ledger: {error:#}"
+            ));
+        }
+    }
+
+    fn suspect_events(&self) {
+        // If this fails or is lost, the damage is met again.
+        _ = std::fs::write(&self.suspect, []);
     }
 
     /// Where a key is, and the snapshot to read it in if it is of the events.
@@ -74,9 +96,11 @@ impl Embedded {
         let store = self.clone();
         let get = move |key: Key| {
             let value = match store.view(&key) {
-                (keyspace, Some(snapshot)) => snapshot.get(keyspace, key),
-                (keyspace, None) => keyspace.get(key),
+                (keyspace, Some(snapshot)) => snapshot.get(keyspace, &key),
+                (keyspace, None) => keyspace.get(&key),
             };
+            let value =
+                value.map_err(anyhow::Error::from).inspect_err(|error| store.on_unread(key[0], error));
             Ok(value?.map(|value| value.to_vec()))
         };
         run(keys.len() <= FEW_KEYS, || keys.into_iter().map(get).collect()).await
@@ -89,7 +113,7 @@ impl Embedded {
         limit: usize,
     ) -> Result<Vec<(Key, Value)>> {
         let (store, is_small) = (self.clone(), Table::has_short_runs(&range.start));
-        let is_of_journal = range.start[0] == Table::Journal as u8;
+        let table = range.start[0];
         let read =
             |row: fjall::Guard| Ok(row.into_inner().map(|(key, value)| (key.to_vec(), value.to_vec()))?);
         let rows = move || match store.view(&range.start) {
@@ -100,15 +124,7 @@ impl Embedded {
             Direction::Up => rows().take(limit).map(read).collect(),
             Direction::Down => rows().rev().take(limit).map(read).collect(),
         };
-        // No sweep would pass the damage, so the orders behind it would never be sent.
-        let stop = |error: &anyhow::Error| {
-            _ = self.failure.set(format!("its pending orders cannot be read: {error:#}"))
-        };
-        run(is_small, scan).await.inspect_err(|error| {
-            if is_of_journal {
-                stop(error)
-            }
-        })
+        run(is_small, scan).await.inspect_err(|error| self.on_unread(table, error))
     }
 
     pub async fn begin(&self, lock: Lock) -> Transaction {
@@ -120,8 +136,7 @@ impl Embedded {
 fn open_orders(folder: &Path, known: u64) -> Result<Database> {
     let open = || {
         let database = Database::open(folder, "orders", known)?;
-        // A checksum is tested only when its block is read.
-        database.keyspace.prefix(Table::Journal.key(&[])).try_for_each(|row| row.into_inner().map(drop))?;
+        database.check(&Table::Journal.key(&[]))?;
         Ok(database)
     };
     match open() {
@@ -137,11 +152,19 @@ fn open_orders(folder: &Path, known: u64) -> Result<Database> {
 
 /// Events can be copied again. The damaged database is kept, since it alone knows the numbers of format 1.
 fn open_events(folder: &Path) -> Result<Database, OpenError> {
-    let opened = Database::open(folder, "events", 0);
+    let suspect = folder.join(SUSPECT);
+    let opened = Database::open(folder, "events", 0).and_then(|database| {
+        if suspect.try_exists()? {
+            database.check(&[])?;
+            std::fs::remove_file(&suspect)?;
+        }
+        Ok(database)
+    });
     let Err(OpenError::Damaged(why)) = opened else { return opened };
     let aside = format!("events.damaged-{}", epochal_client::now().0);
     tracing::warn!("{why}, so the events move to {aside} and are read from the ledger again");
     std::fs::rename(folder.join("events"), folder.join(aside))?;
+    _ = std::fs::remove_file(suspect);
     Database::open(folder, "events", 0)
 }
 
@@ -168,7 +191,13 @@ impl Transaction {
                 }
                 anyhow::Ok(())
             };
-            commit().inspect_err(|error| _ = store.failure.set(format!("{error:#}")))?;
+            commit().inspect_err(|error| {
+                // A compaction that meets damage fails every later commit, and does not say why.
+                if lock == Lock::Events {
+                    store.suspect_events();
+                }
+                _ = store.failure.set(format!("{error:#}"));
+            })?;
             if lock == Lock::Events {
                 *store.committed_events.write() = Arc::new(database.snapshot());
             }
@@ -191,24 +220,38 @@ async fn whoever_sees_an_event_sees_the_rest_of_its_commit() {
     committing.await.unwrap().unwrap();
 }
 
-#[tokio::test]
-async fn a_rotten_bit_among_the_pending_orders_stops_the_store_and_has_its_folder_refused() {
+/// Opens a store whose rows of one table have a rotten bit, and reads those. Gives its folder, and why it has failed.
+#[cfg(test)]
+async fn after_rot(table: Table, lock: Lock, name: &str) -> (tempfile::TempDir, String) {
     let folder = tempfile::TempDir::new().unwrap();
     let store = Embedded::open(folder.path()).unwrap();
-    let rows = (0..10_000).map(|nth| (Table::Journal.at(nth), Some(crate::tag::digest::<32>(&nth).into())));
-    store.begin(Lock::Journal).await.commit(rows.collect()).await.unwrap();
-    store.halves[0].keyspace.rotate_memtable_and_wait().unwrap();
-    let mut tables = std::fs::read_dir(folder.path().join("orders/keyspaces/1/tables")).unwrap();
-    let table = tables.next().unwrap().unwrap().path();
-    let mut bytes = std::fs::read(&table).unwrap();
+    let rows = (0..10_000).map(|nth| (table.at(nth), Some(crate::tag::digest::<32>(&nth).into())));
+    store.begin(lock).await.commit(rows.collect()).await.unwrap();
+    store.view(&table.at(0)).0.rotate_memtable_and_wait().unwrap();
+    let mut tables = std::fs::read_dir(folder.path().join(name).join("keyspaces/1/tables")).unwrap();
+    let file = tables.next().unwrap().unwrap().path();
+    let mut bytes = std::fs::read(&file).unwrap();
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
-    std::fs::write(table, bytes).unwrap();
+    std::fs::write(file, bytes).unwrap();
+    assert!(store.scan(table.at(0)..table.at(u64::MAX), Direction::Up, usize::MAX).await.is_err());
+    (folder, store.failure.get().expect("it has failed").clone())
+}
 
-    let all = Table::Journal.at(0)..Table::Journal.at(u64::MAX);
-    assert!(store.scan(all, Direction::Up, usize::MAX).await.is_err());
-    assert!(store.failure.get().is_some_and(|why| why.contains("pending orders")));
-    drop(store);
+#[tokio::test]
+async fn a_rotten_bit_among_the_pending_orders_stops_the_store_and_has_its_folder_refused() {
+    let (folder, failure) = after_rot(Table::Journal, Lock::Journal, "orders").await;
+    assert!(failure.contains("pending orders"), "{failure}");
     let refusal = Embedded::open(folder.path()).err().expect("it is refused").to_string();
     assert!(refusal.contains("Move the whole folder away"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_rotten_bit_among_the_events_has_the_next_start_set_them_aside() {
+    let (folder, failure) = after_rot(Table::Events, Lock::Events, "events").await;
+    assert!(failure.contains("events are damaged"), "{failure}");
+    let (store, all) =
+        (Embedded::open(folder.path()).unwrap(), Table::Events.at(0)..Table::Events.at(u64::MAX));
+    assert_eq!(store.scan(all, Direction::Up, usize::MAX).await.unwrap(), []);
+    assert!(!folder.path().join(SUSPECT).exists());
 }
